@@ -34,9 +34,17 @@ class Membership:
     """Every site is its own organization. `policy_changes` override fields of the policy."""
 
     def __init__(
-        self, sample_size, min_survivors, *, site_count=None, value_count=4, **policy_changes
+        self,
+        sample_size,
+        min_survivors,
+        *,
+        site_count=None,
+        value_count=4,
+        head_count=0,
+        **policy_changes,
     ):
-        self.model = create_model({"weight": np.zeros(value_count, np.float32)})
+        names = ["weight", *(f"weight_of_head_{index:02}" for index in range(head_count))]
+        self.model = create_model({name: np.zeros(value_count, np.float32) for name in names})
         self.manifest = create_genesis_manifest(create_blob_ref(0, self.model.data), 0.0)
         site_ids = [f"site-{index}" for index in range(site_count or sample_size)]
         self.identity_keys = [derive_signing_key(site_id) for site_id in site_ids]

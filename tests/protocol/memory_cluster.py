@@ -196,7 +196,9 @@ class MemoryCluster:
             self.leader.planner.wait_for_more_reveals()
             return None
         if isinstance(outcome, DecodingFailure):
-            return transitions.abort_attempt(state, run, outcome.reason, outcome.message, self.now)
+            return transitions.abort_attempt(
+                state, run, outcome.reason, outcome.message, self.now, magnitudes=outcome.magnitudes
+            )
         if run.state.phase is Phase.REVEAL:
             return transitions.open_vector(state, run, self.now)
         survivors = [run.context.sample[item] for item in list_positions(run.committed)]

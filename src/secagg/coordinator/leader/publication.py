@@ -36,7 +36,7 @@ Outcome = Callable[[Leader, float], Proposal | None]
 
 def _create_abort(run: RunView, failure: DecodingFailure) -> Outcome:
     return lambda leader, now: transitions.abort_attempt(
-        leader.view.state, run, failure.reason, failure.message, now
+        leader.view.state, run, failure.reason, failure.message, now, magnitudes=failure.magnitudes
     )
 
 

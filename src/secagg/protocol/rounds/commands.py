@@ -106,6 +106,7 @@ def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | Non
         revealed_sets=(),
         retry=RetryState(),
         missed_floor_attempts=(),
+        concentration_counters=b"",
         signed_waivers=(),
         abort_count=min(proposal.state.abort_count, 1),
     )

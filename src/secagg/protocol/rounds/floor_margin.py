@@ -4,9 +4,12 @@ A retry allows for those of its round. Some models miss the floor after most dro
 sites dominate some of their tensors, so repeated misses also widen the following rounds. The margin
 only saves attempts: the decoder checks the floor in any case. It shrinks again if uploads are late,
 because a plan that the links cannot carry would otherwise stop training or exclude slow sites.
+
+Meanwhile, the trailers show which tensors are *concentrated*: dropouts take far more of their update
+than of the others'. Those keep the bits for much longer, and each such observation renews them.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -15,12 +18,29 @@ from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import RunView
 
 _WINDOW_ATTEMPT_COUNT = 32
+_CONCENTRATION_ATTEMPT_COUNT = 255
 _LATE_UPLOAD_EXCLUSIONS = (Exclusion.LINK_TOO_SLOW, Exclusion.MISSED_DEADLINE)
 
 
 def get_missed_floor_count(state: ClusterState) -> int:
     """A single miss may be an accident, so it does not outlast its round."""
     return max(state.retry.missed_floor_count, len(state.missed_floor_attempts) - 1)
+
+
+def list_concentrated_tensors(state: ClusterState) -> list[int]:
+    return [index for index, count in enumerate(state.concentration_counters) if count]
+
+
+def _update_concentration(state: ClusterState, magnitudes: Sequence[float]) -> bytes:
+    """Return the counters after an attempt whose trailer has shown `magnitudes`."""
+    forecast, counters = state.forecast, state.concentration_counters
+    if forecast is None or len(forecast.codes) != 1 + len(magnitudes):
+        return counters
+    counts = [max(count - 1, 0) for count in counters[: len(magnitudes)]]
+    counts += [0] * (len(magnitudes) - len(counts))
+    for index in forecast.list_reduced_tensors(magnitudes):
+        counts[index] = _CONCENTRATION_ATTEMPT_COUNT
+    return bytes(counts) if any(counts) else b""
 
 
 def list_late_uploads(run: RunView, exclusions: Mapping[int, Exclusion]) -> list[int]:
@@ -33,9 +53,16 @@ def list_late_uploads(run: RunView, exclusions: Mapping[int, Exclusion]) -> list
 
 
 def update_floor_margin(
-    state: ClusterState, run: RunView, record: AttemptRecord, exclusions: Mapping[int, Exclusion]
+    state: ClusterState,
+    run: RunView,
+    record: AttemptRecord,
+    exclusions: Mapping[int, Exclusion],
+    magnitudes: Sequence[float],
 ) -> ClusterState:
-    """Apply the outcome of the attempt of `run`. `exclusions` are all its own, by position."""
+    """Apply the outcome of the attempt of `run`. `exclusions` are all its own, by position.
+
+    `magnitudes` are from its trailer, or empty.
+    """
     round_count = state.retry.missed_floor_count
     first_attempt = record.attempt - _WINDOW_ATTEMPT_COUNT
     attempts = [item for item in state.missed_floor_attempts if item > first_attempt]
@@ -44,9 +71,14 @@ def update_floor_margin(
         attempts.append(record.attempt)
     elif list_late_uploads(run, exclusions):
         round_count = max(round_count - 1, 0)
-        attempts = []
+        attempts, state = [], replace(state, concentration_counters=b"")
+    counters = state.concentration_counters
+    # A model that does not miss the floor repeatedly needs no further bits.
+    if magnitudes and (counters or len(attempts) > 1):
+        counters = _update_concentration(state, magnitudes)
     return replace(
         state,
+        concentration_counters=counters,
         retry=replace(state.retry, missed_floor_count=round_count),
         missed_floor_attempts=tuple(attempts),
     )

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from secagg.protocol.rounds.floor_margin import get_missed_floor_count
+from secagg.protocol.rounds.floor_margin import get_missed_floor_count, list_concentrated_tensors
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.vector.bound_report import Bounds
@@ -42,6 +42,7 @@ def plan_uploads(
             metric_names=run.attempt.settings.metrics,
             group_key_digest=run.state.group_key_digest,
             missed_floor_count=get_missed_floor_count(view.state),
+            concentrated_tensors=list_concentrated_tensors(view.state),
         )
         return encode(encoding)
 

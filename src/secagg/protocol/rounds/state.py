@@ -307,6 +307,8 @@ class ClusterState(FederationState, frozen=True, kw_only=True):
     """What this round's aborts change in its next attempt."""
     missed_floor_attempts: tuple[int, ...] = ()
     """The numbers of the recent attempts that missed the floor; see `floor_margin`."""
+    concentration_counters: bytes = b""
+    """For each tensor, how many more attempts give it extra bits. Empty if all are 0."""
     signed_waivers: tuple[bytes, ...] = ()
     """The authority's waivers of the retry rule for the current base."""
 

@@ -473,7 +473,7 @@ def publish_version(
         changed_site_count=version.changed_site_count,
         exposed_tensors=version.rarely_changed_tensors,
     )
-    state = update_floor_margin(state, view, record, view.state.exclusions)
+    state = update_floor_margin(state, view, record, view.state.exclusions, version.magnitudes)
     return _end_attempt(state, record, {get_version_key(manifest.version, state.job): head})
 
 
@@ -486,8 +486,9 @@ def abort_attempt(
     *,
     exclusions: Exclusions | None = None,
     outlier_sizes: Mapping[int, Size] | None = None,
+    magnitudes: Sequence[float] = (),
 ) -> Proposal:
-    """The keyword arguments are what the current phase adds to the attempt's record."""
+    """The keyword arguments are what the current phase has found out."""
     run = replace(
         view.state,
         exclusions={**(exclusions or {}), **view.state.exclusions},
@@ -504,7 +505,8 @@ def abort_attempt(
         abort_count=state.abort_count + 1,
     )
     record = replace(_create_record(view, run, now), abort_reason=reason, abort_message=message)
-    return _end_attempt(update_floor_margin(state, view, record, run.exclusions), record, {})
+    state = update_floor_margin(state, view, record, run.exclusions, magnitudes)
+    return _end_attempt(state, record, {})
 
 
 def abort_for_deadline(state: ClusterState, view: RunView, now: float) -> Proposal:

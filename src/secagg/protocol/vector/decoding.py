@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -35,6 +35,8 @@ class DecodedVersion:
     """The survivors that changed any value of the model."""
     rarely_changed_tensors: tuple[str, ...]
     """The first few names of tensors that only one or two survivors changed."""
+    magnitudes: tuple[float, ...] = field(default=(), repr=False, kw_only=True)
+    """As in `Totals`. Later plans allow for the tensors that dropouts have reduced."""
 
 
 @dataclass(frozen=True, repr=False)
@@ -48,6 +50,8 @@ class DecodedBlock:
 class DecodingFailure:
     reason: AbortReason
     message: str
+    magnitudes: tuple[float, ...] = field(default=(), repr=False)
+    """As in `DecodedVersion`, after a missed floor."""
 
 
 CHECKSUM_FAILURE = DecodingFailure(
@@ -92,6 +96,7 @@ def plan_decoding(
             f"tensors {list(names[:_MAX_LISTED_NAME_COUNT])} would miss the accuracy floor, "
             "because sites with much of the weighted update dropped out after the plan; "
             "no action is needed, the retry plans more bits",
+            totals.magnitudes,
         )
     return VersionDecoder(upload_format, base, totals, rounding)
 
@@ -192,6 +197,7 @@ class VersionDecoder:
             metrics={name: _round_metric(mean) for name, mean in totals.metrics.items()},
             changed_site_count=totals.changed_site_count,
             rarely_changed_tensors=rare_names[:_MAX_LISTED_NAME_COUNT],
+            magnitudes=totals.magnitudes,
         )
 
 

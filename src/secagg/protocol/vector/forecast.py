@@ -6,6 +6,7 @@ opens unless `find_plan_error` accepts the plan for the bound sum of that same a
 """
 
 import itertools
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -29,6 +30,8 @@ _INITIAL_VARIATION_BITS = 1.0
 _MAX_VARIATION_BITS = 2.0
 """It limits an early plan to 6 more bits a value than a measured one."""
 _VARIATION_DECAY = 0.75
+_REDUCTION_BITS = 0.75
+"""Less than a missed floor takes, so that a tensor is usually found before it causes one."""
 
 
 class Forecast(Document, frozen=True, kw_only=True):
@@ -58,6 +61,20 @@ class Forecast(Document, frozen=True, kw_only=True):
 
     def applies_to(self, base: Model, policy: Policy) -> bool:
         return self.sample_size == policy.sample_size and len(self.codes) == 1 + len(base.tensors)
+
+    def list_reduced_tensors(self, magnitudes: Sequence[float]) -> list[int]:
+        """Return the tensors that lost far more of their update to dropouts than the model did.
+
+        This forecast must be from the attempt whose survivors have `magnitudes`.
+        """
+        count_code, *tensor_codes = self.codes.tolist()
+        kept_bits = {
+            index: math.log2(magnitude) - (code - count_code) / _CODES_PER_BIT
+            for index, (magnitude, code) in enumerate(zip(magnitudes, tensor_codes, strict=True))
+            if magnitude > 0 and code != _UNCHANGED_CODE
+        }
+        min_bits = min(max(kept_bits.values(), default=0.0), 0.0) - _REDUCTION_BITS
+        return [index for index, bits in kept_bits.items() if bits < min_bits]
 
     def predict_bounds(self, base: Model) -> Bounds:
         """The margins act like a wider range of private factors, which the planner allows for.

@@ -74,15 +74,22 @@ def plan_encoding(
     metric_names: tuple[str, ...],
     group_key_digest: bytes = b"",
     missed_floor_count: int = 0,
+    concentrated_tensors: Collection[int] = (),
 ) -> Encoding:
     """`site_count` is the size of the bound set, which includes `narrow_positions`.
 
-    Each tensor gets `RETRY_EXTRA_BITS` more bits for each of `missed_floor_count`.
+    Each tensor gets `RETRY_EXTRA_BITS` more bits for each of `missed_floor_count`. Without any,
+    the indexes in `concentrated_tensors` get that many, as far as they add no word to a value.
     """
     planner = _Planner(
         base, sizes, bounds, policy, site_count, len(narrow_positions), missed_floor_count
     )
-    plans = [planner.plan_tensor(index) for index in range(len(base.tensors))]
+    margins = dict.fromkeys(
+        () if missed_floor_count else concentrated_tensors, 2.0**RETRY_EXTRA_BITS
+    )
+    plans = [
+        planner.plan_tensor(index, margins.get(index, 1.0)) for index in range(len(base.tensors))
+    ]
     uploaded_flags = [
         is_changed and plans[segment.tensor_index].width > 0
         for segment, is_changed in zip(base.segments, bounds.changed_flags, strict=True)
@@ -175,7 +182,7 @@ class _Planner:
             self._full_errors, *itertools.starmap(self._compute_errors, choices), key=get_cost
         )
 
-    def plan_tensor(self, index: int, *, may_narrow: bool = True) -> _TensorPlan:
+    def plan_tensor(self, index: int, margin: float, *, may_narrow: bool = True) -> _TensorPlan:
         tensor, bound = self._base.tensors[index], self._bounds.tensor_bounds[index]
         if bound == 0:
             return _TensorPlan()
@@ -194,7 +201,7 @@ class _Planner:
             nonnegative_tolerance = precision.get_nonnegative_tolerance(max_magnitude, min_value)
             if self._bounds.nonnegative_flags[index] and nonnegative_tolerance < tolerance:
                 tolerance, is_narrow = nonnegative_tolerance, False
-        tolerances = [tolerance, tolerance / self._norm_margin]
+        tolerances = [tolerance, tolerance / self._norm_margin / margin]
         if is_small:
             small_tolerance = precision.FULL_TOLERANCE / _SMALL_TENSOR_MARGIN
             tolerances = [min(item, small_tolerance) for item in tolerances]
@@ -207,7 +214,7 @@ class _Planner:
         step, width = _fit_step(bound, max_error, preferred_error, errors, min_step)
         if is_narrow and step < sys.float_info.min:
             # A subnormal step may be unable to shrink by the bits that narrow sites drop.
-            return self.plan_tensor(index, may_narrow=False)
+            return self.plan_tensor(index, margin, may_narrow=False)
         return _TensorPlan(step, width, is_narrow)
 
 
