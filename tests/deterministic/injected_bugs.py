@@ -14,7 +14,8 @@ from secagg.protocol import member
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.member import CommitteeMember
 from secagg.protocol.participant import Participant
-from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds import requests, transitions
+from secagg.protocol.rounds.phases import small_sums
 from secagg.protocol.rounds.reporter_selection import ReporterSelection
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.state import Phase
@@ -207,6 +208,21 @@ def discard_plan_on_failover(monkeypatch):
     _change_inherited_attempt(
         monkeypatch, lambda attempt: replace(attempt, run=replace(attempt.run, encoding=b""))
     )
+
+
+def ignore_early_limits(monkeypatch):
+    """Under an early plan, an outlier gets the plan without the limits."""
+    build_requests = requests._build_participant_requests
+
+    def omit_limits(view, position):
+        items = build_requests(view, position)
+        return items[-1:] if view.is_early else items
+
+    monkeypatch.setattr(requests, "_build_participant_requests", omit_limits)
+
+
+def skip_early_plan_check(monkeypatch):
+    monkeypatch.setattr(small_sums, "find_early_plan_error", lambda *_: None)
 
 
 def ignore_min_survivors(monkeypatch):

@@ -1,5 +1,6 @@
 """Random fault schedules. A kind and a seed determine the federation, the faults and the checks."""
 
+import asyncio
 import functools
 import random
 
@@ -49,6 +50,7 @@ DEGRADATIONS = (
 )
 _DESTRUCTIVE_FAULTS = (faults.replace_disk, faults.flip_bits)
 _FAULT_SECONDS = 12.0
+_LONG_TRAINING_SECONDS = 10.0
 _RESTART_SECONDS = 1.0
 _MAX_VERSION = 100
 """No schedule publishes as many versions."""
@@ -149,7 +151,7 @@ def _run_transient_faults(world, node_faults, *, is_minority_only):
     injector = FaultInjector(world, node_faults, is_minority_only=is_minority_only)
     world.is_refusal_allowed = False
     world.workload.max_training_seconds = world.generator.choice([0.05, 0.05, 0.5, 4.0])
-    last_version = world.generator.choice([1, 1, 2])
+    last_version = max(world.checker.head_version, 0) + world.generator.choice([1, 1, 2])
     world.run_for(_FAULT_SECONDS, lambda: world.checker.head_version >= last_version)
     recovery_seconds = injector.stop()
     world.network.loss_rate = world.store.lost_reply_rate = 0.0
@@ -168,6 +170,35 @@ def run_mixed_faults(world):
     world.network.loss_rate = world.generator.choice([0, 0, 0.01, 0.1])
     world.store.lost_reply_rate = world.generator.choice([0, 0, 0.1])
     _run_transient_faults(world, NODE_FAULTS, is_minority_only=False)
+
+
+def run_early_plan(world, run_faults=run_minority_faults, late_scale=1.0):
+    """A slow uplink beside a long trainer, so that the faults hit uploads under an early plan.
+
+    Half of the schedules have an outlier. `late_scale` changes all updates after the first round.
+    """
+    generator, workload, checker = world.generator, world.workload, world.checker
+    slow_site, long_trainer, outlier = generator.sample(range(len(world.sites)), 3)
+
+    async def delay_result(result):
+        await asyncio.sleep(_LONG_TRAINING_SECONDS)
+        return result
+
+    workload.bugs_by_site[long_trainer] = delay_result
+    if generator.random() < 0.5:
+        workload.scales_by_site[outlier], checker.faulty_sites = 1e6, {outlier}
+    if late_scale != 1:
+        workload.scales_by_version = dict.fromkeys(range(1, _MAX_VERSION), late_scale)
+        checker.allowed_abort_reasons = {AbortReason.EARLY_PLAN_MISMATCH}
+    world.sites[slow_site].uplink.bytes_per_second = 4 * world.layout.parameter_count / 8
+    world.wait_for_version(1, world.layout.round_seconds)
+    is_early = world.run_for(
+        _LONG_TRAINING_SECONDS,
+        lambda: (attempt := checker.state.attempt) and attempt.run.early_limits is not None,
+    )
+    require(is_early, "liveness: no early plan")
+    world.run_for(generator.choice([0, _LONG_TRAINING_SECONDS - 3]))
+    run_faults(world)
 
 
 def run_degraded_replica(world, fault=None, is_leader=None):
@@ -400,6 +431,7 @@ _EXACT_PLAN = {"parameter_count": 2**15 + 1}
 """A smaller model gets far more bits than its floor needs."""
 _VARYING_SAMPLE = {**_EXACT_PLAN, "site_count": 12, "sample_size": 6, "min_survivors": 4}
 _SPARE_THIRD = {**_EXACT_PLAN, "site_count": 6, "sample_size": 6, "min_survivors": 4}
+_EARLY_LAYOUT = {"parameter_count": 2**16, "site_count": 6, "sample_size": 6, "min_survivors": 4}
 _OVERLOAD_LAYOUT = {**_LARGE_MODEL, **_create_long_round_layout(24), "worker_count": 2}
 KINDS = {
     "minority": (run_minority_faults, {}),
@@ -420,6 +452,12 @@ KINDS = {
     ),
     "varying_links": (run_varying_links, _LARGE_MODEL),
     "slow_uploads": (run_slow_uploads, {**_LARGE_MODEL, "replica_count": 3}),
+    "early_plan": (run_early_plan, _EARLY_LAYOUT),
+    "early_plan_mixed": (
+        functools.partial(run_early_plan, run_faults=run_mixed_faults),
+        _EARLY_LAYOUT,
+    ),
+    "early_plan_mismatch": (functools.partial(run_early_plan, late_scale=1e-3), _EARLY_LAYOUT),
     "faulty_site": (run_faulty_site, {**_EVERY_SITE_SAMPLED, "round_seconds": 16.0}),
     "too_few_trainers": (run_too_few_trainers, {}),
     "changed_scale": (run_changed_scale, _EVERY_SITE_SAMPLED),

@@ -36,6 +36,8 @@ SLOW_FOLLOWER = {"fault": faults.slow_down_link, "is_leader": False}
         (bugs.open_sum_without_one_site, "minority", {}, "small sums: .* opened a second bound"),
         (bugs.shrink_sum_set_on_failover, "minority", CRASHES, "small sums: the committed set"),
         (bugs.discard_plan_on_failover, "minority", CRASHES, "small sums: a committed plan"),
+        (bugs.ignore_early_limits, "early_plan", {}, "P6: a minority fault aborted"),
+        (bugs.skip_early_plan_check, "early_plan", {"late_scale": 100}, "P2: the unmasked sum"),
         (bugs.ignore_min_survivors, "too_few_trainers", {}, "small sums: the size sum holds only"),
         (bugs.publish_too_few_survivors, "too_few_trainers", {}, "P4: too few survivors"),
         (bugs.refuse_valid_statement, "mixed", {}, "refusal"),
