@@ -5,8 +5,8 @@ sites dominate some of their tensors, so repeated misses also widen the followin
 only saves attempts: the decoder checks the floor in any case. It shrinks again if uploads are late,
 because a plan that the links cannot carry would otherwise stop training or exclude slow sites.
 
-Meanwhile, the trailers show which tensors are *concentrated*: dropouts take far more of their update
-than of the others'. Those keep the bits for much longer, and each such observation renews them.
+Meanwhile, the trailers show which tensors are *concentrated*: dropouts take far more of their
+update than of the others'. Those keep the bits much longer, and each such observation renews them.
 """
 
 from collections.abc import Mapping, Sequence

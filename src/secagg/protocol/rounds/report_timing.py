@@ -5,7 +5,7 @@ after its own site's report, but has more bits. Sites are identified by position
 """
 
 import dataclasses
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Iterable
 
 from secagg.protocol.messages import Report
 from secagg.protocol.rounds.pacing import (
@@ -22,9 +22,9 @@ _MEASURED_PLAN_BITS = 21
 """A typical width, which converts the headroom of an early plan to a factor of the size."""
 _DEFAULT_HEADROOM_BITS = 3
 _UPLOAD_RESERVE_FACTOR = 1.25
-_ESTIMATED_SIZE_MARGIN = 1.2
-_PLANNED_SIZE_MARGIN = 1.1
-"""Both allow for the variation of a link's rate, and the first also for an error of the size."""
+"""Of an upload's duration: with this much time, it is safe."""
+_RATE_MARGIN = 1.1
+"""With less than this, an upload counts as late, because a link's rate varies."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -127,29 +127,27 @@ class ReportTiming:
             < self.run.attempt.upload_deadline - reported_at
         ]
 
-    def can_upload_early(self, positions: Collection[int], upload_format: UploadFormat) -> bool:
+    def can_upload_early(self, positions: Iterable[int], upload_format: UploadFormat) -> bool:
         """Whether all these sites would meet the upload deadline if they started now."""
+        uploads = (
+            (upload_format.get_upload_size(item), self._get_report(item).upload_rate)
+            for item in positions
+        )
+        seconds = max(map(get_transfer_seconds, uploads), default=0.0)
+        return self._ends_in_time(seconds, self.run.attempt.upload_deadline)
 
-        def get_seconds(position: int) -> float:
-            upload_size = upload_format.get_upload_size(position)
-            return get_transfer_seconds((upload_size, self._get_report(position).upload_rate))
+    def list_late_uploads(self, positions: Iterable[int], deadline: float) -> list[int]:
+        """Return the sites whose uploads would miss `deadline` if a plan were measured now."""
+        # If the queue is that long, the nodes are too slow for any attempt.
+        is_queue_bounded = self._queue_seconds < self.view.pacing.window_seconds / 2
+        queue_seconds = self._queue_seconds if is_queue_bounded else 0.0
 
-        return not self._list_late_sites(positions, get_seconds, _PLANNED_SIZE_MARGIN)
+        def is_late(position: int) -> bool:
+            seconds = self._estimate_upload_seconds(self._get_report(position))
+            return not self._ends_in_time(max(seconds, queue_seconds), deadline)
 
-    def list_late_uploads(self, positions: Collection[int]) -> list[int]:
-        """Return the sites whose uploads would be late under a plan that is measured now."""
+        return list(filter(is_late, positions))
 
-        def get_seconds(position: int) -> float:
-            link_seconds = self._estimate_upload_seconds(self._get_report(position))
-            # If the queue is too long for any attempt, another one gains nothing.
-            is_queue_bounded = self._queue_seconds < self.view.pacing.window_seconds / 2
-            return max(link_seconds, self._queue_seconds * is_queue_bounded)
-
-        return self._list_late_sites(positions, get_seconds, _ESTIMATED_SIZE_MARGIN)
-
-    def _list_late_sites(
-        self, positions: Iterable[int], get_seconds: Callable[[int], float], margin: float
-    ) -> list[int]:
-        attempt = self.run.attempt
-        seconds_left = attempt.upload_deadline - self.now - attempt.settings.heartbeat_seconds
-        return [item for item in positions if margin * get_seconds(item) > seconds_left]
+    def _ends_in_time(self, upload_seconds: float, deadline: float) -> bool:
+        start = self.now + self.run.attempt.settings.heartbeat_seconds
+        return start + _RATE_MARGIN * upload_seconds <= deadline

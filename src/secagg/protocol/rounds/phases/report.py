@@ -203,7 +203,9 @@ class ReportPlanner(PhasePlanner):
         if timing.run.is_early or self._awaited_sites is not None:
             return []
         positions = [item for item in self._list_timely_sites(timing) if item not in left_out]
-        return timing.list_late_uploads(positions)
+        # If a failover has delayed the reports, the extension that it grants must avert the abort.
+        deadline = max(map(self.collection.get_upload_deadline, range(timing.run.context.size)))
+        return timing.list_late_uploads(positions, deadline)
 
     def _select_exclusions(
         self, view: StateView, positions: set[int]
