@@ -349,9 +349,11 @@ def _log_transition(previous: ClusterState, view: StateView) -> None:
     record = view.state.last_attempt
     if view.run is not None:
         attempt, phase = view.run.attempt.number, view.run.state.phase
-        logger.info(
-            "attempt %d is in phase %s", attempt, phase, extra={"attempt": attempt, "phase": phase}
-        )
+        extra: dict[str, object] = {"attempt": attempt, "phase": phase}
+        if previous.attempt is None or previous.attempt.run.phase is not phase:
+            logger.info("attempt %d is in phase %s", attempt, phase, extra=extra)
+        elif not previous.attempt.run.encoding:
+            logger.info("attempt %d starts its uploads under an early plan", attempt, extra=extra)
     elif record is not None and record != previous.last_attempt:
         extra = {"attempt": record.attempt, "version": record.version}
         if record.version is None:
