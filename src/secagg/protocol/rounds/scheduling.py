@@ -18,6 +18,8 @@ from secagg.protocol.wire import unpack_indexes
 _MIN_ARRIVAL_GRACE_SECONDS = 5.0
 _MAX_ARRIVAL_GRACE_COUNT = 8
 _FIRST_RETRY_SECONDS = 0.25
+_MAX_EARLY_SAMPLE_SIZE = 2**14
+"""Each batch of reports adds a bitmap of the sample to the state record, whose size is limited."""
 
 
 def draw_sample(
@@ -74,6 +76,17 @@ def _find_stop_reason(state: ClusterState) -> str | None:
     return None
 
 
+def _can_plan_early(view: StateView) -> bool:
+    forecast = view.state.forecast
+    return (
+        forecast is not None
+        and forecast.is_reliable
+        and forecast.applies_to(view.base_model, view.policy)
+        and view.policy.sample_size <= _MAX_EARLY_SAMPLE_SIZE
+        and not view.state.revealed_sets
+    )
+
+
 def _get_arrival_grace_seconds(settings: Settings) -> float:
     return max(settings.liveness_timeout_seconds, _MIN_ARRIVAL_GRACE_SECONDS)
 
@@ -125,6 +138,7 @@ class Scheduler:
             result,
             now,
             report_deadline,
+            may_plan_early=not deferred_sample and _can_plan_early(view),
             is_deferred=deferred_sample is not None,
         )
 
