@@ -156,13 +156,13 @@ def test_backup_keeps_a_command_that_the_cluster_has_lost(client, backup, is_rec
     client.ledger.write_entries([entry])
     client.ledger.write_released(entry.id)
 
-    if is_recovered:
+    with pytest.raises(ConfigurationError, match=r"1 command.* that the cluster lacks"):
         run_backup(client, backup)
-        assert read_backup_records(backup) == read_all_records(client.node)
-    else:
-        with pytest.raises(ConfigurationError, match=r"1 command.* that the cluster lacks"):
-            run_backup(client, backup)
-        assert read_backup_records(backup) == expected_records
+
+    assert read_backup_records(backup) == expected_records
+    write_records(client.node, {get_audit_key(10**6): b"command"})  # As `restore` keeps it.
+    run_backup(client, backup)
+    assert read_backup_records(backup) == read_all_records(client.node)
 
 
 def test_backup_continues_after_a_recovery_that_took_no_effect(client, backup):

@@ -1,12 +1,14 @@
 """Copies the cluster's released chain of ledger entries into a backup. It needs no quorum."""
 
+from collections.abc import Mapping
+
 from secagg.administration.backups.directory import Backup
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.failover import MissingFileError
 from secagg.cluster.rebuild_rules import is_recovery_entry
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.rounds.state import ClusterState, get_audit_key
-from secagg.storage.ledger.chain import knows_recoveries, list_superseded
+from secagg.storage.ledger.chain import list_superseded
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
 from secagg.storage.ledger.index import RecordIndex, read_records
 from secagg.storage.ledger.job_states import read_job_states
@@ -56,23 +58,30 @@ class ChainCopy:
                 "`secagg coordinator recover --from DIRECTORY` with a disk or backup that has it"
             ) from None
 
-    def require_stored_commands(self, stored_head: EntryHeader) -> None:
-        """Refuse a chain that has lost commands of the previous run without a recovery."""
-        if is_recovery_entry(stored_head) or not knows_recoveries(stored_head, self._headers[0]):
-            return
+    def require_stored_commands(
+        self, stored_head: EntryHeader, records: Mapping[str, bytes]
+    ) -> None:
+        """Refuse if `records`, those of the new chain, lack a command of the previous run.
+
+        A recovery may be rejected after it was backed up, so its own record does not count.
+        """
         copied_ids = {header.id for header in self._headers}
         entry_id = stored_head.chain_tip
-        command_count = 0
-        while (
-            entry_id and entry_id not in copied_ids and (entry := self._ledger.read_entry(entry_id))
-        ):
-            command_count += sum(key.startswith(AUDIT_PREFIX) for key in entry.records)
+        lost_count = 0
+        while entry_id and entry_id not in copied_ids:
+            if (entry := self._ledger.read_entry(entry_id)) is None:
+                break
+            if not is_recovery_entry(entry.header):
+                commands = (
+                    item for item in entry.records.items() if item[0].startswith(AUDIT_PREFIX)
+                )
+                lost_count += sum(records.get(key) != value for key, value in commands)
             entry_id = entry.previous
-        if command_count:
+        if lost_count:
             raise ConfigurationError(
-                f"{self._ledger.path.parent} holds {command_count} command(s) that the cluster "
-                "lacks, as after a return to a snapshot. Keep this backup, and offer it to "
-                "`secagg coordinator recover --from`; or back up to a new directory"
+                f"{self._ledger.path.parent} holds {lost_count} command(s) that the cluster lacks, "
+                "as after a return to a snapshot or to an older backup. Keep this backup, and back "
+                "up to a new directory, or offer it to `secagg coordinator recover --from`"
             )
 
     def read_records(self) -> dict[str, bytes]:

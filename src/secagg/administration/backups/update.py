@@ -128,9 +128,9 @@ class _BackupRun:
         signed_renewals = await self._copy_renewals(federation.renewals)
         chain_copy = ChainCopy(client, self._backup, self._is_full)
         await chain_copy.copy_chain(entry, stored_entry.header.chain_tip if stored_entry else None)
-        if stored_entry:
-            chain_copy.require_stored_commands(stored_entry.header)
         records = chain_copy.read_records()
+        if stored_entry:
+            chain_copy.require_stored_commands(stored_entry.header, records)
         is_current = is_from_leader and leader_name == federation.leader
         indexes: dict[str, BackupIndex] = {}
         reports: dict[str, BackupReport] = {}
