@@ -9,8 +9,10 @@ from msgspec.structs import replace
 
 from secagg.administration.backups.directory import Backup
 from secagg.administration.recovery.restore import restore_backup
+from secagg.cluster.data_replacement import finish_replacement
 from secagg.cluster.migration.replicated import MigrationRequest
 from secagg.cluster.peers import serve_peers
+from secagg.cluster.single_replica import find_ledger_damage
 from secagg.errors import ConfigurationError
 from secagg.identity.tls import create_peer_server_context
 from secagg.protocol.rounds.state import get_version_key
@@ -24,7 +26,8 @@ from tests.administration.test_ledger_damage import (
     split_into_commits,
     write_settings_command,
 )
-from tests.support.directories import hash_files
+from tests.support.directories import copy_directory, hash_files
+from tests.support.killed_programs import kill_at_each_step
 from tests.support.ledger_files import (
     read_all_records,
     read_head,
@@ -143,6 +146,23 @@ def test_recover_reads_a_backup_that_was_killed_after_its_index(node, backup):
     run_recover(node, None, [backup.path])
 
     assert read_version(node) == HEAD_VERSION
+
+
+def test_killed_copy_of_a_later_chain_has_full_effect_or_none(node, backup, tmp_path):
+    ledger = open_node_ledger(node)
+    entry_ids = ledger.list_ids()
+    ledger.delete_entries(entry_ids[-2:])
+    ledger.write_released(entry_ids[-3])
+    copy_directory(node.data_directory, tmp_path / "original")
+    outcomes = set()
+
+    for _ in kill_at_each_step("coordinator", "recover", node.path, "--from", backup.path, "--yes"):
+        finish_replacement(node)  # The first step of a start.
+        assert find_ledger_damage(node) is None
+        outcomes.add((read_version(node), read_stored_state(node).awaits_incarnation))
+        copy_directory(tmp_path / "original", node.data_directory)
+
+    assert outcomes == {(HEAD_VERSION - 2, False), (HEAD_VERSION, True)}
 
 
 def test_repeated_recover_keeps_the_versions_that_a_killed_one_has_copied(node, backup):

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from secagg.cluster.copied_entries import undo_uncommitted_copy
 from secagg.cluster.status import get_service_user_id
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
@@ -83,7 +84,8 @@ def _copy_entries(source: Path, target: Path, names: Collection[str]) -> None:
 
 
 def finish_replacement(node: NodeDirectory) -> None:
-    """Complete a committed replacement and discard any other. The caller must lock `node`."""
+    """Complete or undo what a killed `recover` or `restore` left. The caller must lock `node`."""
+    undo_uncommitted_copy(node)
     directory = node.data_directory
     committed = NodeDirectory(directory / _COMMITTED_NAME)
     shutil.rmtree(directory / _PARTIAL_NAME, ignore_errors=True)

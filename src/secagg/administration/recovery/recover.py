@@ -33,6 +33,7 @@ from secagg.administration.recovery.sources import (
     survey_replicas,
 )
 from secagg.administration.recovery.state import create_recovered_state, discard_later_versions
+from secagg.cluster.copied_entries import delete_copy_record, record_copied_entries
 from secagg.cluster.data_replacement import (
     finish_replacement,
     lock_node_directory,
@@ -297,19 +298,21 @@ def _prepare_head(node: NodeDirectory, manifests: list[Manifest], state: Cluster
         blobs.write_known_blob(head.model, model)
 
 
-def _write_chain(ledger: LedgerDirectory, source: SourceHistory) -> EntryId | None:
+def _write_chain(node: NodeDirectory, source: SourceHistory) -> EntryId | None:
     """Store a whole chain with the source's records, oldest entry first, and return its tip."""
+    ledger = open_node_ledger(node)
     tip_id = None
     if source.chain.gaps:
         for entry in create_import_entries(sorted(source.records.items())):
             ledger.write_entries([entry])
             tip_id = entry.id
         return tip_id
-    for header in source.chain.headers:
-        if ledger.scrub_entry(header.id) is None:
-            if (copy := source.read_entry(header.id)) is None:
-                raise MissingEntryError(header.id)
-            ledger.write_entries([copy])
+    absent_ids = [item.id for item in source.chain.headers if ledger.scrub_entry(item.id) is None]
+    record_copied_entries(node, absent_ids)
+    for entry_id in absent_ids:
+        if (copy := source.read_entry(entry_id)) is None:
+            raise MissingEntryError(entry_id)
+        ledger.write_entries([copy])
     return source.head.header.chain_tip
 
 
@@ -334,9 +337,7 @@ async def _commit_recovery(
     new_chain: list[Entry] = []
     if has_released_store(node):  # It must stay in place until the whole ledger replaces it.
         new_chain = list(create_import_entries(sorted(source.records.items())))
-    tip_id = (
-        new_chain[-1].id if new_chain else await asyncio.to_thread(_write_chain, ledger, source)
-    )
+    tip_id = new_chain[-1].id if new_chain else await asyncio.to_thread(_write_chain, node, source)
     content = Entry(
         job_id=source.head.job_id,
         generation=0,
@@ -347,6 +348,7 @@ async def _commit_recovery(
         deleted_keys=tuple(continuation.deleted_keys),
     )
     commit_recovery_entry(node, plan, content, new_chain)
+    delete_copy_record(node)
     has_blob = BlobStore(node.blob_directory).has_blob
     incomplete_versions = [
         manifest.version
