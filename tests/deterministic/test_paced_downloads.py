@@ -1,5 +1,6 @@
 """Fast downloads wait for their turn during a slow one, and never delay it, in virtual time."""
 
+import numpy as np
 import pytest
 
 from secagg.coordinator.ingest import download_pacer, rate_reservations
@@ -42,3 +43,24 @@ def test_waiting_downloads_are_counted_without_a_delay(monkeypatch, restarts_nod
 
     assert paced_count < unpaced_count == LAYOUT.site_count - 1
     assert paced_seconds < unpaced_seconds + 1
+
+
+def test_fast_links_fetch_the_first_model_in_turn_while_the_opening_awaits_a_slow_one():
+    model_size, completed_at = 4 * LAYOUT.parameter_count, {}
+
+    def record_downloads():
+        for index, site in enumerate(world.sites):
+            if site.downlink.byte_count > model_size:
+                completed_at.setdefault(index, world.now)
+        return world.phase == "report"
+
+    with open_world(0, LAYOUT) as world:
+        world.checker.max_error = 2e-4
+        world.sites[0].downlink.bytes_per_second = SLOW_RATE
+        assert world.run_for(2 * LAYOUT.round_seconds, record_downloads)
+        times = [completed_at[index] for index in range(1, LAYOUT.site_count)]
+        assert min(np.diff([*times, world.now])) > 5
+
+        world.wait_for_version(1, LAYOUT.round_seconds)
+        assert world.checker.survivor_sets == [set(range(LAYOUT.site_count))]
+        assert max(site.downlink.byte_count for site in world.sites) < 1.5 * model_size

@@ -32,6 +32,8 @@ class Hints(Document, frozen=True, kw_only=True, omit_defaults=True):
     expected_upload_end: float = 0.0
     is_end_distant: bool = False
     """See `site_heartbeats.is_end_distant`."""
+    prefetch_seconds: float = 0.0
+    """The time over which the announced sites on fast links start to fetch the head, or 0."""
     cut_off: frozenset[int] = frozenset()
     lease_ends: dict[int, float] = field(default_factory=dict)
     """Of the run's disconnected sites, by roster index. They are for the next leader."""

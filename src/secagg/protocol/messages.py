@@ -84,6 +84,8 @@ class Status(Message, frozen=True, kw_only=True):
     exclusion: Exclusion | None = None
     """Why the site can no longer become a survivor of `run`, if the leader has committed that."""
     is_in_next_sample: bool = False
+    prefetch_delay_seconds: Seconds | None = None
+    """After this time a fast link fetches the head too, because the opening awaits slow ones."""
     model_bytes: Count = 0
     upload_bytes: Count = 0
     """The estimated size of an upload at full width."""

@@ -362,6 +362,9 @@ class SessionHub:
             upload_state=self._get_upload_state(view, position),
             exclusion=run.state.exclusions.get(position) if run and position is not None else None,
             is_in_next_sample=is_in_next_sample,
+            prefetch_delay_seconds=view.get_prefetch_delay(
+                session.index, self._follower.hints.prefetch_seconds
+            ),
             is_node_ready=self._is_ready,
             model_bytes=view.pacing.model_size,
             upload_bytes=view.pacing.upload_size,
@@ -422,9 +425,14 @@ class SessionHub:
             if view is not None and follower.view is not None and self._sessions:
                 await self._documents.wait_for_version(follower.view.state.head_manifest.version)
             previous_view, previous_hints = view, hints
-            previous_site_hints = (hints.run, hints.cut_off, hints.process_conflicts)
+            previous_site_hints = (
+                hints.run,
+                hints.cut_off,
+                hints.process_conflicts,
+                hints.prefetch_seconds,
+            )
             view, hints = follower.view, follower.hints
-            site_hints = (hints.run, hints.cut_off, hints.process_conflicts)
+            site_hints = (hints.run, hints.cut_off, hints.process_conflicts, hints.prefetch_seconds)
             if view is not previous_view or site_hints != previous_site_hints:
                 self._revision += 1
             if view is None:

@@ -15,6 +15,10 @@ from secagg.protocol.rounds.view import StateView
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import unpack_indexes
 
+_MIN_PREFETCH_FRACTION = 1 / 6
+"""Of the upload window. In a shorter delay, the downloads would exceed their paced peak."""
+_PREFETCH_FRACTION = 0.9
+"""Of the delay. The last download should end before the attempt opens."""
 _MIN_ARRIVAL_GRACE_SECONDS = 5.0
 _MAX_ARRIVAL_GRACE_COUNT = 8
 _FIRST_RETRY_SECONDS = 0.25
@@ -94,6 +98,8 @@ def _get_arrival_grace_seconds(settings: Settings) -> float:
 class Scheduler:
     def __init__(self, presence: Presence, generator: random.Random) -> None:
         self.waiting_reason: str | None = None
+        self.prefetch_seconds = 0.0
+        """While the opening waits long for slow links, the others' downloads spread over this."""
         self._presence, self._generator = presence, generator
         self._due_since: float | None = None
         self._attempt_count = 0
@@ -113,6 +119,7 @@ class Scheduler:
         """Announce a sample, open an attempt, or set `waiting_reason`."""
         if view.state.attempt_count != self._attempt_count:
             self._attempt_count, self._due_since = view.state.attempt_count, None
+            self.prefetch_seconds = 0.0
         if proposal := advance_attempt_count(view):
             return proposal
         outcome = self._find_waiting_reason(view, now)
@@ -240,6 +247,12 @@ class Scheduler:
             if now < due_at + max(timeouts, default=0.0):
                 return "announced sites are measuring their links"
         max_delay = started_at + round_seconds - now
-        if any(0 < pacing.get_opening_delay(report) < max_delay for report in reports):
+        delays = map(pacing.get_opening_delay, reports)
+        if delay := max((item for item in delays if 0 < item < max_delay), default=0.0):
+            if (
+                not self.prefetch_seconds
+                and delay >= _MIN_PREFETCH_FRACTION * pacing.window_seconds
+            ):
+                self.prefetch_seconds = _PREFETCH_FRACTION * delay
             return "announced sites on slow links are still fetching the model"
         return None

@@ -263,6 +263,16 @@ class StateView:
         last_upload = self.state.last_upload
         return self.pacing.scale_uploads(*last_upload.byte_counts) if last_upload else self.pacing
 
+    @cached_property
+    def _next_sample_ranks(self) -> dict[int, int]:
+        return {index: rank for rank, index in enumerate(sorted(self.next_sample))}
+
+    def get_prefetch_delay(self, index: int, prefetch_seconds: float) -> float | None:
+        """Spread the announced sites evenly over `prefetch_seconds`, while no attempt is open."""
+        if not prefetch_seconds or self.run is not None or index not in self.next_sample:
+            return None
+        return prefetch_seconds * self._next_sample_ranks[index] / len(self.next_sample)
+
     def _load_roster(self, blob: BlobRef, previous: "StateView | None") -> Roster:
         if blob.digest not in self._rosters:
             known = previous._rosters.get(blob.digest) if previous else None

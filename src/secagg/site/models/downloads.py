@@ -109,10 +109,7 @@ class Downloader:
         await self.load_held_model()
         steps = await self._report_plan(manifests)
         if self.bytes_left:
-            # Only a slow link prefetches, because two downloads cost more bytes than one.
-            await self._connection.changed.wait_until(
-                lambda: self._is_model_needed() or self._link.is_slow
-            )
+            await self._wait_until_download_is_due()
         if self._held_version is not None and await self._request_catch_up(
             self._held_version, manifests
         ):
@@ -125,6 +122,19 @@ class Downloader:
             self._connection.changed.notify()
         self._connection.changed.notify()
         return True
+
+    async def _wait_until_download_is_due(self) -> None:
+        """A fast link prefetches only the base of its attempt: two downloads cost more than one."""
+        connection = self._connection
+
+        def is_urgent() -> bool:
+            return self._is_model_needed() or self._link.is_slow
+
+        def get_delay_seconds() -> float | None:
+            return connection.status.prefetch_delay_seconds if connection.status else None
+
+        await connection.changed.wait_until(lambda: is_urgent() or get_delay_seconds() is not None)
+        await connection.changed.wait_until(is_urgent, get_delay_seconds())
 
     def _set_held_digest(self, digest: bytes | None) -> None:
         if digest != self.held_digest:
