@@ -16,6 +16,11 @@ _COMMITTED_NAME = ".complete"
 
 @dataclass(frozen=True)
 class FederationDirectory:
+    """The paths within the directory that `secagg init` creates.
+
+    Any of its parts may be absent, because each is usually moved to its own machine.
+    """
+
     path: Path
 
     @property

@@ -76,6 +76,14 @@ class JobRecord(wire.Document, frozen=True):
 
 
 class AuthorityState(wire.Document, frozen=True, kw_only=True):
+    """What the authority has decided so far: the content of `authority/state.bin`.
+
+    A decision returns a changed copy, which is stored before it is sent to the cluster. The
+    `signed_` fields are the exact bytes that the cluster receives, and the properties verify and
+    decode them. The digests and the skipped serials let a restored copy of this record detect that
+    it has forked from the cluster's documents.
+    """
+
     operator_config: ClientConfig
     genesis: bytes
     signed_roster: bytes
@@ -162,6 +170,13 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
 
 @dataclass(frozen=True)
 class Authority:
+    """An authority directory with its private keys in memory.
+
+    `signing_key` signs rosters, policies and the other documents that sites verify. The two CAs
+    issue the TLS certificates of nodes, and of sites and operators. `load` may ask for the
+    passphrase, so a command that only reads calls `read_authority_state` instead.
+    """
+
     path: Path
     signing_key: Ed25519PrivateKey
     node_ca: CertificateAuthority

@@ -43,6 +43,12 @@ REPAIR_REMEDY = "Repair the backup with `secagg backup --full`, or use another c
 
 
 class BackupIndex(Config, frozen=True, kw_only=True):
+    """The table of contents of a backup, which each run replaces as its last step.
+
+    It names only durable files, and the files that it omits do not belong to the backup. It repeats
+    the policy, the settings and the revocations, in case the newest ledger entry is lost.
+    """
+
     created_at: float
     head_version: int
     head_digest: bytes
@@ -85,7 +91,12 @@ class BackupIndex(Config, frozen=True, kw_only=True):
 
 
 class Backup:
-    """A read tolerates damage, and adds the damaged files to `corrected_paths` or `lost_paths`."""
+    """The files of one backup directory, with the blobs of one job.
+
+    A read verifies the digest and tolerates damage: it tries the second copy or the parity file,
+    and then the fallbacks. It adds each damaged file to `corrected_paths` or `lost_paths`, from
+    which the caller builds its report.
+    """
 
     def __init__(
         self,

@@ -113,6 +113,12 @@ class AbortReport:
 
 @dataclass
 class StatusReport:
+    """Everything that `secagg status` shows. Its fields are the keys of `status --json`.
+
+    The leader, each replica and the local files contribute independently, so a field keeps its
+    default if its source did not answer.
+    """
+
     time: float
     certificate_expiry: datetime
     verdict: Verdict = Verdict.STALLED

@@ -99,9 +99,12 @@ def _parse_recovery_mark(header: str | None) -> RecoveryMark:
 
 
 class ClusterClient:
-    """An async context manager. `timeout_seconds` bounds the retries of one request.
+    """Reads a cluster and sends commands to it, as a site or an operator. An async context manager.
 
-    Versions, attempts, settings and the policy are those of `job`.
+    Each request goes to the first replica that gives an acceptable answer, and is retried for
+    `timeout_seconds`. Manifests, rosters and models are verified by their digests and signatures.
+    The directory's `Watermark` keeps any answer from going back to an earlier version or to another
+    chain. Versions, attempts, settings and the policy are those of `job`.
     """
 
     def __init__(

@@ -26,6 +26,12 @@ def _is_busy(error: SecaggError) -> bool:
 
 
 class BlobDownload:
+    """Streams one blob into `file`, or only verifies it if `file` is None.
+
+    A broken transfer continues at its offset on any replica. The bytes are hashed as they arrive,
+    so the file is valid only once `run` has returned.
+    """
+
     def __init__(
         self,
         client: JobClient,

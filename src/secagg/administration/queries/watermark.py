@@ -53,6 +53,13 @@ def _preserve_owner(data_directory: Path) -> Iterator[None]:
 
 @dataclass(frozen=True)
 class Watermark:
+    """What one client directory has seen of one job's chain, so that no later read goes back (P5).
+
+    It combines the commands' own file with the guard of a site that runs in the directory. A *pin*
+    is a version with its manifest digest, which every later chain must contain. Only `accept-loss`
+    lowers either.
+    """
+
     directory: ClientDirectory
     job: str = DEFAULT_JOB
 
