@@ -15,7 +15,7 @@
 - **Old request files:** `approve --replace-key` enrolled a key that is in no roster again from its old file. A site's request now has a
   marker, and one without it replaces no key (`test_request_file_of_an_earlier_release_replaces_no_site_key`). A replacement that is pending
   at the upgrade needs `site request` again.
-- **Open, with a proof:** `site request` in the old directory gives a new request for the same key
-  (`test_replaced_site_key_that_is_in_no_roster_is_refused`, an expected failure). If no roster or other record holds that key, the
+- **Inherent, and now a limit of the threat model:** `site request` in the old directory gives a new request for the same key. If no roster or other record holds that key, the
   authority's and the cluster's state are independent of it. Its request then has the same distribution as one for a fresh key, so a
   rule that refuses one refuses the other.
+  Its holder can write any request, so no marker or freshness check helps either. The expected failure asked for the impossible, and is deleted.

@@ -10,3 +10,6 @@
   to every site. About 2,500 revoked or replaced site keys would keep any attempt from opening, so it was dropped.
 - **Test:** `test_release_2_reads_a_later_revocation`. Its case for a site is an expected failure.
 - **Cost:** None.
+- **Why it stays open:** The earlier release decides admission, from the backup and the authority's record, which both predate the revocation.
+  No check of this release runs. The only remedy is to keep writing each later change in the old formats, into `state.bin.format-N`. That is
+  code only for old programs, and the site would still be admitted from the start until `sync`. So it is not impossible, but declined.

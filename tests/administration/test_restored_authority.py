@@ -419,19 +419,6 @@ def test_site_key_that_an_earlier_release_replaced_is_refused(scenario, was_sent
     assert scenario.replica.signed_roster == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="SEC-4: no record of the key exists"
-)
-def test_replaced_site_key_that_is_in_no_roster_is_refused(scenario):
-    key = generate_key("site").public_key()
-    scenario.commit_change(replace_key, key, is_offline=True)
-    scenario.commit_change(replace_key_without_record, is_offline=True)
-    scenario.synchronize_cluster()
-
-    with pytest.raises(ConfigurationError, match="is revoked"):
-        scenario.commit_change(replace_key, key)
-
-
 def test_request_file_of_an_earlier_release_replaces_no_site_key(scenario):
     key = generate_key("site")
     builder = x509.CertificateSigningRequestBuilder().subject_name(create_subject("site", "site-1"))
