@@ -11,7 +11,7 @@ import safetensors.numpy
 from aiohttp import web
 
 from secagg.coordinator import blob_pull
-from secagg.coordinator.blob_pull import PULL_PATH
+from secagg.coordinator.blob_pull import PULL_PATH, announce_pull
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.distances import MAX_STREAM_COUNT, Distances
 from secagg.coordinator.peers import Peers
@@ -224,3 +224,18 @@ def test_nearest_replica_precedes_the_other_followers():
     peers.distances.set_round_trip_seconds("b", 0.15)
 
     assert [node.name for node in peers.list_replicas()] == ["a", "c", "b"]
+
+
+def test_repair_pauses_while_the_node_pulls_a_blob(tmp_path):
+    async def check():
+        async with start_replicas(tmp_path, distances=DISTANCES) as (replicator, stores):
+            stores[1].write_blob(0, BASE)
+            stores[1].write_blob(ATTEMPT, MODEL)
+            async with announce_pull(stores[0]):
+                repair = asyncio.create_task(replicator.verify_blob(BASE_BLOB))
+                assert await replicator.load_blob(MODEL_BLOB) == MODEL
+                assert not (await asyncio.wait([repair], timeout=0.5))[0]
+            await repair
+            assert stores[0].read_blob(0, BASE_BLOB.digest) == BASE
+
+    asyncio.run(check())

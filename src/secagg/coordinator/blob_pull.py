@@ -17,7 +17,7 @@ from secagg.coordinator.distances import MAX_STREAM_COUNT
 from secagg.errors import ProtocolError
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.model import Model
-from secagg.protocol.wire import BlobRef, Document
+from secagg.protocol.wire import DIGEST_BYTES, BlobRef, Document
 from secagg.storage.blobs import BlobStore
 
 logger = logging.getLogger(__name__)
@@ -26,6 +26,9 @@ PULL_PATH = "/v1/pulls"
 PROGRESS_MARKER = b"."
 STORED_MARKER = b"!"
 """The last byte of the response if all blobs are durable."""
+_PULL_LOCK = BlobRef(attempt=0, digest=bytes(DIGEST_BYTES), size=0)
+"""No blob has this digest. Its lock tells the node's other processes that a pull is running."""
+_MAX_REPAIR_PAUSE_SECONDS = 10.0
 
 
 class DerivedModel(Document, frozen=True):
@@ -56,6 +59,17 @@ def rebuild_from_delta(store: BlobStore, base: BlobRef, delta: BlobRef, model: B
         logger.error("cannot rebuild the model of attempt %d: %s", model.attempt, error)
         return False
     return True
+
+
+def announce_pull(store: BlobStore) -> contextlib.AbstractAsyncContextManager[None]:
+    return store.lock_blob(_PULL_LOCK, timeout_seconds=0)
+
+
+async def wait_for_pulls(store: BlobStore) -> None:
+    """A commit awaits each pull, and a repair's many connections would take most of the path."""
+    if store.is_blob_locked(_PULL_LOCK):
+        async with store.lock_blob(_PULL_LOCK, _MAX_REPAIR_PAUSE_SECONDS):
+            pass
 
 
 async def store_pulled_blobs(

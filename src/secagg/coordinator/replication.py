@@ -31,7 +31,9 @@ from secagg.coordinator.blob_pull import (
     STORED_MARKER,
     DerivedModel,
     Pull,
+    announce_pull,
     store_pulled_blobs,
+    wait_for_pulls,
 )
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.peers import Peers
@@ -265,7 +267,7 @@ class BlobReplicator:
                 if await asyncio.to_thread(self.local.get_inode, blob) in (None, failed_inode):
                     has_response = asyncio.Event()
                     fetches = (
-                        self._fetch(node, blob, has_response)
+                        self._fetch(node, blob, has_response, is_urgent)
                         for node in self._list_other_replicas()
                     )
                     # A repair fills this node's link, so a second source would only slow it down.
@@ -280,9 +282,13 @@ class BlobReplicator:
             raise UnavailableError(f"blob {blob.digest.hex()} was deleted")
         return data
 
-    async def _fetch(self, node: NodeAddress, blob: BlobRef, has_response: asyncio.Event) -> None:
+    async def _fetch(
+        self, node: NodeAddress, blob: BlobRef, has_response: asyncio.Event, is_urgent: bool
+    ) -> None:
         async def report_progress() -> None:
             has_response.set()
+            if not is_urgent:
+                await wait_for_pulls(self.federation_blobs.local)
 
         if (stream_count := self._peers.distances.get_stream_count(node.name)) > 1:
             return await self._fetch_ranges(node, blob, stream_count, report_progress)
@@ -522,7 +528,8 @@ class BlobReplicator:
         async def download_blob(blob: BlobRef) -> None:
             await self._fetch_ranges(source, blob, pull.stream_count, report_progress)
 
-        await store_pulled_blobs(self.local, pull, download_blob)
+        async with announce_pull(self.federation_blobs.local):
+            await store_pulled_blobs(self.local, pull, download_blob)
 
     async def _store_stream(
         self, replica: NodeAddress, stream: BlobStream, blob: BlobRef | None

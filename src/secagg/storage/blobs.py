@@ -267,6 +267,9 @@ class BlobStore:
                 if is_held:
                     await run_in_thread_to_completion(lambda: path.unlink(missing_ok=True))
 
+    def is_blob_locked(self, blob: BlobRef) -> bool:
+        return _is_locked(self.get_path(blob.attempt, blob.digest).with_suffix(_LOCK_SUFFIX))
+
     def read_blob(self, attempt: int, digest: bytes) -> memoryview | None:
         """Return a verified, read-only copy, or None if missing. A corrupt file is renamed."""
         path = self.get_path(attempt, digest)
