@@ -54,7 +54,9 @@ class HealthReporter:
         now = get_monotonic_time()
         if self.report.failure and now - self._failed_at > 1.5 * interval_seconds:
             self.set_measurements(failure="")
-        if not self._is_idle and (seconds := now - self._sampled_at) >= interval_seconds:
+        seconds = now - self._sampled_at
+        # A timer with this interval may expire just too early, which would double the interval.
+        if not self._is_idle and seconds >= 0.9 * interval_seconds:
             previous, self._totals, self._sampled_at = self._totals, self._read_totals(), now
             previous_bodies, self._body_bytes = self._body_bytes, server_traffic.count_body_bytes()
             new_bytes = self._body_bytes - previous_bodies

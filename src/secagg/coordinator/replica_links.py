@@ -224,17 +224,19 @@ class ReplicaLinks:
         config = self._peers.config
         replicas = [config.address] if self._is_isolated else config.replicas
         await run_until_first_raises(
-            self._send_failure_changes(),
+            self._send_health_changes(),
             *(self._keep_link(replica) for replica in replicas),
         )
 
-    async def _send_failure_changes(self) -> NoReturn:
-        """The rest of the health report waits for the next heartbeat."""
-        sent_failure = ""
+    async def _send_health_changes(self) -> NoReturn:
+        """A new failure, and the start or end of a load, do not wait for the next heartbeat."""
+        sent_condition = ("", False)
         while True:
-            await sleep_aligned(interval_seconds := self.workload.interval_seconds)
-            if (failure := self.health.refresh_report(interval_seconds).failure) != sent_failure:
-                sent_failure = failure
+            await sleep_aligned((workload := self.workload).interval_seconds)
+            report = self.health.refresh_report(workload.interval_seconds)
+            is_loaded = max(report.received_rate, report.sent_rate) >= workload.flow_rate / 2
+            if (condition := (report.failure, is_loaded)) != sent_condition:
+                sent_condition = condition
                 for link in self._links:
                     link.should_send.set()
 
