@@ -27,7 +27,7 @@ class Site:
     rate: int
     training_seconds: float
     has_trained: bool
-    upload_rate: int = SLOW_RATE
+    upload_rate: int | None = None
     stalls_at: float = math.inf
     started_at: float | None = None
 
@@ -53,7 +53,7 @@ class Site:
             bytes_left=self.size,
             is_sampled=is_sampled,
             training_seconds=self.training_seconds * self.has_trained,
-            upload_rate=self.upload_rate,
+            upload_rate=self.upload_rate or max(SLOW_RATE, self.rate // 4),
         )
 
 
@@ -79,7 +79,7 @@ def create_view(sites):
     return SimpleNamespace(
         state=SimpleNamespace(attempt=attempt, current_settings=SETTINGS),
         run=SimpleNamespace(attempt=attempt, context=context),
-        expected_pacing=SimpleNamespace(narrow_upload_size=50_000_000),
+        expected_pacing=SimpleNamespace(narrow_upload_size=50_000_000, upload_size=61_000_000),
     )
 
 
@@ -138,6 +138,14 @@ def test_fast_links_alone_wait_only_while_a_slow_one_is_expected(has_prefetch, m
     sites = create_sites(site_counts={12_500_000: 300, 2_500_000: 100})
 
     assert get_longest_wait(run_downloads(sites, has_prefetch=has_prefetch)) <= max_seconds
+
+
+def test_site_with_a_slow_uplink_never_waits():
+    sites = create_sites()
+    for site in sites[:30]:
+        site.upload_rate = SLOW_RATE
+
+    assert get_longest_wait(run_downloads(sites)[:30]) == 0
 
 
 def test_nothing_waits_before_any_site_has_trained():

@@ -14,7 +14,12 @@ from dataclasses import dataclass
 
 from secagg.coordinator.ingest.messages import ModelDownload
 from secagg.coordinator.ingest.rate_reservations import RateReservations
-from secagg.protocol.rounds.pacing import RATE_VARIATION, SLOW_FRACTION, get_transfer_seconds
+from secagg.protocol.rounds.pacing import (
+    RATE_VARIATION,
+    SLOW_FRACTION,
+    get_transfer_seconds,
+    is_slow,
+)
 from secagg.protocol.rounds.view import StateView
 
 _MIN_SLOW_FRACTION = SLOW_FRACTION / 3
@@ -80,6 +85,10 @@ class DownloadPacer:
             self._slow_downloads[key] = _SlowDownload(request, rate, ends_at, now)
             return False
         if attempt is None or not (request.is_sampled and rate) or request.is_resumed:
+            return False
+        # Under an early plan, a slow upload follows its own site's report.
+        upload = (view.expected_pacing.upload_size, request.upload_rate)
+        if is_slow(settings.upload_window_seconds, upload):
             return False
         if download.get_latest_start(attempt.report_deadline, 0.0) <= now:
             return False
