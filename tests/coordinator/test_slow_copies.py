@@ -97,7 +97,7 @@ def test_slow_repair_asks_no_second_peer(tmp_path, monkeypatch):
     )
     replicator, names = replication.BlobReplicator(BlobStore(tmp_path), peers), []
 
-    async def fetch_slowly(node, blob, has_response):
+    async def fetch_slowly(node, blob, has_response, is_urgent):
         names.append(node.name)
         has_response.set()
         await asyncio.sleep(20 * STALL_SECONDS)
