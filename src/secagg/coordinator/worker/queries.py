@@ -26,6 +26,7 @@ from secagg.coordinator.services import NodeServices
 from secagg.coordinator.storage_status import build_storage_status
 from secagg.coordinator.worker.admission import find_site_index, get_connection
 from secagg.coordinator.worker.catch_ups import CatchUpCache
+from secagg.coordinator.worker.roster_deltas import RosterDeltaCache
 from secagg.errors import UnavailableError
 from secagg.protocol.incarnation import MAX_ATTEMPT, RecoveryMark
 from secagg.protocol.manifest import Manifest
@@ -62,6 +63,7 @@ class QueryHandlers:
         self._services, self._catalog = services, services.catalog
         self._ingest = ingest
         self._models = ModelReader(services)
+        self._roster_deltas = RosterDeltaCache(self._catalog, services.blobs.federation_blobs)
         self._catch_ups = CatchUpCache(
             services.blobs, self._catalog, services.follower, services.job_directory / "catch-ups"
         )
@@ -233,6 +235,13 @@ class QueryHandlers:
 
     async def send_roster(self, request: web.Request) -> web.StreamResponse:
         blob = await self._catalog.get_roster_blob(parse_digest(request, "digest"))
+        if "base" in request.query:
+            try:
+                base_digest = bytes.fromhex(request.query["base"])
+            except ValueError:
+                raise RequestError(ErrorCode.BAD_REQUEST, "base must be hexadecimal") from None
+            if delta := await self._roster_deltas.get_delta(base_digest, blob):
+                return web.Response(body=delta)
         return await self._send_document(request, blob, f"the roster {blob.digest.hex()}")
 
     async def send_renewals(self, request: web.Request) -> web.StreamResponse:

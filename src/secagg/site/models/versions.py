@@ -20,6 +20,7 @@ from secagg.protocol.chain import (
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Policy, Roster
+from secagg.protocol.roster_delta import decode_roster_delta
 from secagg.protocol.wire import compute_digest, decode, encode, verify_digest
 from secagg.site.models.verification import VerificationCache
 from secagg.site.network.job_connection import JobConnection
@@ -53,7 +54,7 @@ class VersionTracker:
         """The last ones that were read. The next version's chain begins with them."""
         self._version_lock, self._roster_lock = asyncio.Lock(), asyncio.Lock()
 
-    async def _fetch_body(self, path: str, **params: int) -> bytes:
+    async def _fetch_body(self, path: str, **params: int | str) -> bytes:
         client = self._connection.client
         body = await self._connection.call(
             lambda node: client.request(node, "GET", path, params=params)
@@ -67,9 +68,12 @@ class VersionTracker:
                 data = stored_data = b""
                 with contextlib.suppress(OSError):
                     data = stored_data = self._roster_path.read_bytes()
-                is_cached = compute_digest(data) == digest
+                stored_digest = compute_digest(stored_data)
+                is_cached = stored_digest == digest
                 if not is_cached:
-                    data = await self._fetch_body(f"/v1/rosters/{digest.hex()}")
+                    params = {"base": stored_digest.hex()} if stored_data else {}
+                    body = await self._fetch_body(f"/v1/rosters/{digest.hex()}", **params)
+                    data = decode_roster_delta(stored_data, body)
                     verify_digest(data, digest, "roster")
                 roster = self._cache.parse_roster(self._config.authority_key, data)
                 if not is_cached and roster.serial >= self._guard.state.roster_serial:
