@@ -11,11 +11,16 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from secagg.administration.authority.record import Authority
 from secagg.coordinator.worker import admission
-from secagg.coordinator.worker.sessions import MAX_SITE_MESSAGE_BYTES
 from secagg.identity.certificates import encode_certificate, encode_private_key, load_identity_key
 from secagg.identity.issuance import CertificateRequest
 from secagg.identity.tls import create_client_context, create_peer_client_context
-from secagg.protocol.messages import MAX_PROBE_BYTES, KeysAnswer, Report, RevealAnswer
+from secagg.protocol.messages import (
+    MAX_PROBE_BYTES,
+    MAX_SITE_MESSAGE_BYTES,
+    KeysAnswer,
+    Report,
+    RevealAnswer,
+)
 from secagg.protocol.sharing.keys import PrivateKey
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.wire import FORMAT_VERSION, encode
