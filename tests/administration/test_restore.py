@@ -272,7 +272,7 @@ def test_interactive_restore_keeps_the_later_versions_of_its_own_disk(backup, no
 @pytest.mark.parametrize("later_name", ["replica-1", "replica-2"])
 def test_restore_beside_a_running_peer_keeps_later_versions(tmp_path, monkeypatch, later_name):
     node = extract_archive(tmp_path, 3).node_directories[0]
-    states = {later_name: mock.Mock(head_manifest=mock.Mock(version=HEAD_VERSION))}
+    states = {later_name: {"default": mock.Mock(head_manifest=mock.Mock(version=HEAD_VERSION))}}
     survey = Survey(LedgerSummary(), {"replica-2": LedgerSummary()}, states, ["replica-3"])
     monkeypatch.setattr(restore, "survey_replicas", mock.AsyncMock(return_value=survey))
 

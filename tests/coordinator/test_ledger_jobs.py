@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from secagg.storage.ledger.chain import list_superseded, trace_chain
 from secagg.storage.ledger.entry import create_start_entry, create_successor
-from secagg.storage.ledger.index import MissingEntryError
 from secagg.storage.ledger.job_states import salvage_job_states
 from tests.coordinator.test_ledger_replication import run_group  # noqa: F401 - a fixture
 from tests.support.corruption import flip_bit
@@ -55,11 +54,12 @@ def test_chain_alone_has_each_jobs_last_state_with_records(commits):
     assert states == {entry.job_id: entry.state for entry in (*chain.values(), entries[-1])}
 
 
-def test_job_without_any_intact_entry_is_reported():
+def test_job_without_any_intact_entry_is_omitted():
     entries = create_history([("b", True), ("default", False)])
 
-    with pytest.raises(MissingEntryError, match=str(entries[1].id)):
-        salvage_job_states(entries[-1], [entries[0].header], {entries[0].id: entries[0]}.get)
+    states = salvage_job_states(entries[-1], [entries[0].header], {entries[0].id: entries[0]}.get)
+
+    assert states.keys() == {"default"}
 
 
 def test_commit_does_not_repeat_the_states_of_other_jobs():

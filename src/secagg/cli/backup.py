@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -19,15 +20,31 @@ from secagg.cli.options import (
 from secagg.cli.output import format_time, print_json, print_line, print_notes, show_progress
 from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
-from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_option, format_job_suffix
 
 if TYPE_CHECKING:
     from secagg.administration.recovery.recover import RestoreReport
 
 BackupPath = Annotated[Path, typer.Argument(metavar="BACKUP_DIRECTORY")]
-LastVersion = Annotated[
-    int | None, typer.Option(min=0, help="Discard the later versions. Default: the newest.")
+LastVersions = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--version",
+        metavar="[JOB=]N",
+        help="Discard the later versions; JOB=none discards that job. Repeatable. "
+        "Default: the newest of every job.",
+    ),
 ]
+
+
+def _format_job_versions(versions: Mapping[str, Sequence[int]]) -> str:
+    from secagg.storage.history import format_versions
+
+    return " and ".join(
+        f"version(s) {format_versions(items)}{format_job_suffix(job)}"
+        for job, items in versions.items()
+        if items
+    )
 
 
 def back_up_cluster(
@@ -41,7 +58,7 @@ def back_up_cluster(
 ) -> None:
     """Copy the versions that BACKUP_DIRECTORY lacks, with the ledger and the rosters."""
     from secagg.administration.backups.update import update_backup
-    from secagg.storage.history import format_versions
+    from secagg.administration.backups.version_selection import describe_versions
 
     with show_progress("Copying versions") as report_progress:
         report = run_with_client(
@@ -51,12 +68,15 @@ def back_up_cluster(
                 client, backup_path, is_full=is_full, report_progress=report_progress
             ),
         )
+    reports = {DEFAULT_JOB: report, **report.other_jobs}
     if as_json:
         print_json(report)
     else:
+        versions = {job: item.head_version for job, item in reports.items()}
+        file_count = sum(item.downloaded_blob_count for item in reports.values())
         print_line(
-            f"{backup_path} holds versions 0 to {report.head_version}; "
-            f"{report.downloaded_blob_count} file(s) were downloaded."
+            f"{backup_path} holds {describe_versions(versions, 'versions 0 to ')}; "
+            f"{file_count} file(s) were downloaded."
         )
         if not report.has_current_settings:
             note = (
@@ -64,9 +84,10 @@ def back_up_cluster(
                 "or replacement may be out of date."
             )
             print_notes([note])
-    if report.incomplete_versions:
+    incomplete_versions = {job: item.incomplete_versions for job, item in reports.items()}
+    if any(incomplete_versions.values()):
         raise UnavailableError(
-            f"the backup lacks files of version(s) {format_versions(report.incomplete_versions)}, "
+            f"the backup lacks files of {_format_job_versions(incomplete_versions)}, "
             "and no reachable replica has them; everything else was copied. Start the other "
             "replicas, or see the warnings of `secagg status`"
         )
@@ -77,7 +98,7 @@ def restore_cluster(
     directory: Annotated[
         Path | None, typer.Argument(metavar="[NODE_DIRECTORY]", help="One stopped replica.")
     ] = None,
-    version: LastVersion = None,
+    version_options: LastVersions = None,
     sources: Annotated[
         list[Path] | None,
         typer.Option(
@@ -95,21 +116,27 @@ def restore_cluster(
 
     from secagg.administration.backups.directory import REPAIR_REMEDY
     from secagg.administration.backups.verification import verify_backup
+    from secagg.administration.backups.version_selection import (
+        describe_versions,
+        parse_version_options,
+        select_versions,
+    )
     from secagg.administration.directories import require_node_directory
-    from secagg.administration.recovery.recover import select_version
     from secagg.administration.recovery.restore import RestorePlan, open_backup, restore_backup
 
     backup = open_backup(backup_path, sources or ())
     index = backup.read_index()
-    version = select_version(version, index.head_version, backup_path)
-    description = f"versions 0 to {version} as of {format_time(index.created_at)}"
+    requested = parse_version_options(version_options or [])
+    versions = select_versions(requested, index.head_versions, backup_path)
+    ranges = describe_versions(versions, "versions 0 to ")
+    description = f"{ranges} as of {format_time(index.created_at)}"
     if is_dry_run:
         backup.verify_redundancy(index)
         with show_progress("Verifying") as report_progress:
-            damage = verify_backup(backup, index, version, report_progress).damage
+            damage = verify_backup(backup, index, versions, report_progress).damage
         if damage:
             raise ProtocolError(
-                f"{backup_path} can restore version {version}, but is damaged. "
+                f"{backup_path} can restore {describe_versions(versions)}, but is damaged. "
                 f"{' '.join(damage)} {REPAIR_REMEDY}"
             )
         print_line(f"Verified {description}.")
@@ -144,7 +171,7 @@ def restore_cluster(
                 backup_path,
                 node,
                 update_progress,
-                version,
+                versions,
                 confirm_plan,
                 sources or (),
                 accepts_disclosure=accepts_disclosure,
@@ -154,25 +181,31 @@ def restore_cluster(
 
 
 def print_restart_steps(name: str, report: "RestoreReport") -> None:
-    from secagg.storage.history import format_versions
+    from secagg.administration.backups.version_selection import describe_versions
 
-    version, digest = report.head.manifest.version, report.head.digest.hex()
-    print_line(f"{name} is at version {version}, and training is paused. Next:")
+    versions = describe_versions({job: head.manifest.version for job, head in report.heads.items()})
+    print_line(f"{name} is at {versions}, and training is paused. Next:")
     print_line(f"  1. Start {name}, then the other replicas. They will rejoin it.")
     print_line("  2. In each site or operator directory that has seen a later version:")
-    print_line(f"     secagg accept-loss DIRECTORY --version {version} --digest {digest}")
+    for job, head in report.heads.items():
+        print_line(
+            f"     secagg accept-loss DIRECTORY{format_job_option(job)} "
+            f"--version {head.manifest.version} --digest {head.digest.hex()}"
+        )
     print_line("  3. Run `secagg authority sync DIRECTORY`, then `secagg resume DIRECTORY`.")
+    for job in (name for name in report.heads if name != DEFAULT_JOB):
+        print_line(f"     secagg resume DIRECTORY{format_job_option(job)}")
     if report.replaced_path:
         print_notes([f"The discarded ledger entries will be in {report.replaced_path}."])
     if report.unreachable_names:
         note = (
             f"Not compared, because they did not answer: {', '.join(report.unreachable_names)}. "
-            f"A disk among them that has a version after {version} loses it when it rejoins."
+            f"A disk among them that has a later version loses it when it rejoins."
         )
         print_notes([note])
     if report.incomplete_versions:
         note = (
-            f"This disk lacks files of version(s) {format_versions(report.incomplete_versions)}. "
+            f"This disk lacks files of {_format_job_versions(report.incomplete_versions)}. "
             "The replica fetches them from any other that has them. Otherwise copy them with "
             "`secagg coordinator copy-files BACKUP NODE_DIRECTORY`."
         )

@@ -17,6 +17,7 @@ from secagg.cli import (
     dashboard,
     demo,
     initialize,
+    jobs,
     models,
     nodes,
     simulate,
@@ -53,6 +54,7 @@ app.add_typer(nodes.aggregator_app, name="aggregator")
 sites.app.command("check")(check_site)
 sites.app.add_typer(site_state.app, name="state")
 app.add_typer(sites.app, name="site")
+app.add_typer(jobs.app, name="job")
 app.add_typer(models.app, name="model")
 app.add_typer(control.settings_app, name="settings")
 app.add_typer(trainer_config.app, name="config")

@@ -12,7 +12,7 @@ from secagg.cli.authority import (
     send_if_reachable,
     send_missing_revocation,
 )
-from secagg.cli.backup import LastVersion, print_restart_steps
+from secagg.cli.backup import LastVersions, print_restart_steps
 from secagg.cli.enrollment import install_and_report, write_request
 from secagg.cli.options import (
     AcceptDisclosure,
@@ -32,6 +32,7 @@ from secagg.cli.output import print_line, print_notes, quote_path, show_progress
 from secagg.cli.session import run_with_client
 from secagg.errors import ProtocolError
 from secagg.logs import configure_logging
+from secagg.protocol.jobs import format_job_suffix
 
 if TYPE_CHECKING:
     from secagg.configuration import NodeDirectory
@@ -146,7 +147,7 @@ def recover_cluster(
             "--from", metavar="DIRECTORY", help="Also read this backup or disk. Repeatable."
         ),
     ] = None,
-    version: LastVersion = None,
+    version_options: LastVersions = None,
     accepts_disclosure: AcceptDisclosure = False,
     is_confirmed: Confirmed = False,
 ) -> None:
@@ -156,6 +157,11 @@ def recover_cluster(
     """
     import asyncio
 
+    from secagg.administration.backups.version_selection import (
+        NO_VERSION,
+        describe_versions,
+        parse_version_options,
+    )
     from secagg.administration.directories import require_node_directory
     from secagg.administration.recovery.recover import Findings, recover_from_disk
 
@@ -163,9 +169,15 @@ def recover_cluster(
         print_notes(findings.losses)
         if is_confirmed:
             return
-        prompt = f"The cluster will continue from version {findings.version}"
-        if findings.newest_version > findings.version:
-            prompt += f", and discard versions {findings.version + 1} to {findings.newest_version}"
+        prompt = f"The cluster will continue from {describe_versions(findings.versions)}"
+        for discard in findings.discards:
+            if discard.version == NO_VERSION:
+                prompt += f", and discard the job {discard.job}"
+            else:
+                prompt += (
+                    f", and discard versions {discard.version + 1} to {discard.newest_version}"
+                    f"{format_job_suffix(discard.job)}"
+                )
         if findings.unreachable_names:
             prompt += (
                 f". Later versions and commands on {', '.join(findings.unreachable_names)}, which "
@@ -177,7 +189,7 @@ def recover_cluster(
     report = asyncio.run(
         recover_from_disk(
             node,
-            version,
+            parse_version_options(version_options or []),
             source_paths or (),
             confirm_findings,
             accepts_disclosure=accepts_disclosure,

@@ -83,6 +83,10 @@ class BackupIndex(Config, frozen=True, kw_only=True):
     def job_indexes(self) -> dict[str, "BackupIndex"]:
         return {DEFAULT_JOB: self, **self.other_jobs}
 
+    @property
+    def head_versions(self) -> dict[str, int]:
+        return {job: index.head_version for job, index in self.job_indexes.items()}
+
     def list_blobs(self, manifest: Manifest) -> list[BlobRef]:
         is_whole = self.whole_versions is None or manifest.version in self.whole_versions
         is_whole = is_whole or is_snapshot(manifest)
@@ -101,11 +105,11 @@ class Backup:
     def __init__(
         self,
         path: Path,
-        read_fallback_blob: Callable[[BlobRef], bytes | None] = lambda _: None,
+        read_fallback_blob: Callable[[str, BlobRef], bytes | None] = lambda _job, _blob: None,
         fallback_ledgers: Sequence[LedgerDirectory] = (),
     ) -> None:
-        """`read_fallback_blob` returns a verified copy from outside the backup, or None."""
-        self.read_fallback_blob = read_fallback_blob
+        """`read_fallback_blob` returns a job's verified blob from outside the backup, or None."""
+        self._read_fallback_blob = read_fallback_blob
         self.fallback_ledgers = fallback_ledgers
         self.path = path
         self.job = DEFAULT_JOB
@@ -175,6 +179,9 @@ class Backup:
         (self.corrected_paths if entry else self.lost_paths).update(damaged_paths)
         fallbacks = (ledger.read_entry(entry_id) for ledger in self.fallback_ledgers)
         return entry or next(filter(None, fallbacks), None)
+
+    def read_fallback_blob(self, blob: BlobRef) -> bytes | None:
+        return self._read_fallback_blob(self.job, blob)
 
     def read_blob(self, blob: BlobRef) -> bytes | None:
         return self._read_file(self.blobs, blob) or self.read_fallback_blob(blob)

@@ -134,10 +134,11 @@ def _read_released_history(backup: Backup, index: BackupIndex) -> History:
 
 
 def create_released_state(
-    index: BackupIndex, items: list[EncodedManifest], genesis: Genesis
+    index: BackupIndex, items: list[EncodedManifest], genesis: Genesis, job: str = DEFAULT_JOB
 ) -> ClusterState:
-    """Return the state of a backup without a ledger. Its head is the last of `items`."""
+    """Return the state of a job that no ledger entry has. Its head is the last of `items`."""
     return ClusterState(
+        job=job,
         head=items[-1].data,
         signed_policy=index.signed_policy or genesis.signed_policy,
         roster=(wire.create_blob_ref(0, genesis.signed_roster), *index.rosters)[-1],

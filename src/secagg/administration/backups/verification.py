@@ -6,10 +6,16 @@ from dataclasses import dataclass, replace
 
 from secagg.administration.backups.directory import REPAIR_REMEDY, Backup, BackupIndex
 from secagg.administration.backups.history import History, read_history
+from secagg.administration.backups.version_selection import (
+    NO_VERSION,
+    RequestedVersions,
+    format_version_option,
+    select_versions,
+)
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.errors import ProtocolError
 from secagg.protocol import chain
-from secagg.protocol.jobs import DEFAULT_JOB, format_job_option, format_job_suffix
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.signed_base import SignedBase, verify_base
 from secagg.protocol.wire import BlobRef, BytesLike
@@ -35,32 +41,33 @@ class VerifiedBackup:
 def verify_backup(
     backup: Backup,
     index: BackupIndex,
-    version: int,
+    version: RequestedVersions,
     report_progress: ProgressCallback = ignore_progress,
 ) -> VerifiedBackup:
     """Verify all jobs, and return the default one with the damage of all."""
-    jobs = verify_jobs(backup, index, version, report_progress)
+    versions = select_versions(version, index.head_versions, backup.path)
+    jobs = verify_jobs(backup, index, versions, report_progress)
     return replace(jobs[DEFAULT_JOB], damage=list_damage(jobs))
 
 
 def verify_jobs(
     backup: Backup,
     index: BackupIndex,
-    version: int,
+    versions: Mapping[str, int],
     report_progress: ProgressCallback = ignore_progress,
-    job: str = DEFAULT_JOB,
 ) -> dict[str, VerifiedBackup]:
-    """Verify `job` up to `version`, and every other job up to its newest. Return each by name."""
+    """Verify each job up to its item of `versions`, and return those that are not discarded."""
     history = read_history(backup, index)
     return {
         name: _verify_job(
             backup.select_job(name),
             job_index,
             history.select_job(name),
-            version if name == job else job_index.head_version,
+            versions[name],
             report_progress,
         )
         for name, job_index in index.job_indexes.items()
+        if versions[name] != NO_VERSION
     }
 
 
@@ -132,9 +139,8 @@ def _verify_job(
     is_restorable = version < len(items) and version not in unusable
     if not is_restorable or (model := backup.read_model(manifests)) is None:
         earlier = set(range(min(version, len(items)))) - unusable
-        alternative = (
-            f", or pass{format_job_option(backup.job)} --version {max(earlier)}" if earlier else ""
-        )
+        option = format_version_option(backup.job, max(earlier, default=NO_VERSION))
+        alternative = f", or pass {option}" if earlier or backup.job != DEFAULT_JOB else ""
         raise ProtocolError(
             f"{backup.path} cannot restore version {version}{format_job_suffix(backup.job)}. "
             f"{' '.join(damage)} "

@@ -27,6 +27,7 @@ from secagg.administration.authority.record import (
 )
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.watermark import Watermark
 from secagg.administration.settings import apply_settings, parse_settings, select_policy_values
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.model_files import load_model
@@ -74,6 +75,11 @@ async def create_job(
         status, state = await client.get_status(), authority.read_state()
         if job in status.job_names:
             raise ConfigurationError(f"job={job!r} already exists; choose another name")
+        if Watermark(client.directory, job).read_version():
+            raise ConfigurationError(
+                f"a recovery has discarded an earlier job={job!r}, whose versions the sites still "
+                "record; choose another name"
+            )
         manifest = create_genesis_manifest(model, time.time(), frozen, job)
         policy_values = select_policy_values(values)
         policy = _derive_first_policy(state, job, compute_digest(manifest), policy_values)
@@ -201,21 +207,29 @@ async def commit_job_decision(
 async def synchronize_jobs(
     client: ClusterClient,
     path: Path,
-    state: AuthorityState,
     job_names: Sequence[str],
+    state: AuthorityState,
     load_authority: Callable[[], Authority],
     notes: list[str],
 ) -> AuthorityState:
-    """Install the policy that follows from the recorded roster for each further job."""
+    """Install the policy that follows from the recorded roster for each further job.
+
+    A failure becomes a note, because it must not keep the policies from the remaining jobs.
+    """
     for job in (name for name in job_names if name != DEFAULT_JOB):
         job_client = client.select_job(job)
-        status = await job_client.get_status()
-        state = _adopt_policy(state, status)
-        if _is_policy_outdated(selected := state.select_job(job)):
-            decision = _update_policy(load_authority(), selected)
-            state = state.merge_job(decision.state)
-            notes += (f"Job {job}: {note}" for note in decision.notes)
-        await _install_policy(job_client, path, state, status)
+        try:
+            status = await job_client.get_status()
+            state = _adopt_policy(state, status)
+            if _is_policy_outdated(selected := state.select_job(job)):
+                decision = _update_policy(load_authority(), selected)
+                state = state.merge_job(decision.state)
+                notes += (f"Job {job}: {note}" for note in decision.notes)
+            elif shortfall := describe_shortfall(selected.policy, _list_organizations(state)):
+                notes.append(f"Job {job}: Training waits, because {shortfall}.")
+            await _install_policy(job_client, path, state, status)
+        except SecaggError as error:
+            notes.append(f"Job {job} keeps its policy until `secagg authority sync`: {error}.")
     return state
 
 

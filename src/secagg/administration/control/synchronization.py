@@ -33,6 +33,7 @@ from secagg.administration.authority.record import (
 )
 from secagg.administration.authority.renewals import merge_renewals
 from secagg.administration.control.earlier_site_keys import adopt_earlier_site_keys
+from secagg.administration.control.jobs import synchronize_jobs
 from secagg.administration.control.running_majority import describe_deferral, list_deferred_replicas
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
@@ -130,6 +131,9 @@ async def commit_decision(
             deferred_names = await list_deferred_replicas(client, status, state, checked_names)
             await _send_documents(client, status, _omit_revocations(state, deferred_names))
             state = _record_sent_revocations(directory, state, deferred_names)
+            state = await synchronize_jobs(
+                client, authority.path, status.job_names, state, lambda: authority, notes
+            )
         if deferred_names:
             notes.append(f"The cluster still lacks {describe_deferral(deferred_names)}.")
         return dataclasses.replace(decision, state=state, notes=[*notes, *decision.notes])
@@ -150,6 +154,9 @@ async def synchronize_cluster(
             names = [] if allow_stall else await list_deferred_replicas(client, status, state)
             await _send_documents(client, status, _omit_revocations(state, names))
             state = _record_sent_revocations(directory, state, names)
+            state = await synchronize_jobs(
+                client, path, status.job_names, state, load_authority, notes
+            )
         return Synchronization(state, notes, status, names)
 
 

@@ -32,7 +32,7 @@ from secagg.identity.renewal import apply_credentials
 from secagg.model_parts import iterate_joined_chunks
 from secagg.protocol import chain, wire
 from secagg.protocol.incarnation import RecoveryMark
-from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix, validate_job_name
 from secagg.protocol.manifest import Evidence, Manifest, get_frozen_path
 from secagg.protocol.membership import Roster, verify_roster
 from secagg.protocol.messages import Credentials, Endpoint
@@ -180,7 +180,7 @@ class ClusterClient:
         if version < min_version:
             raise StaleReplicaError(
                 f"a replica is at version {version}, but {self.directory.data_directory} "
-                f"records version {min_version}"
+                f"records version {min_version}{format_job_suffix(self.job)}"
             )
 
     async def get_status(self) -> ClusterStatus:

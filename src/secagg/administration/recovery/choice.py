@@ -18,8 +18,9 @@ from secagg.administration.backups.losses import (
     describe_gap,
     describe_lost_successor,
 )
+from secagg.administration.backups.version_selection import NO_VERSION, describe_versions
 from secagg.administration.recovery.discarded_versions import is_version_discarded
-from secagg.administration.recovery.sources import EntryPool, Survey
+from secagg.administration.recovery.sources import EntryPool, Survey, read_disk_states
 from secagg.cluster.rebuild_rules import (
     LedgerSummary,
     is_recovery_entry,
@@ -30,9 +31,11 @@ from secagg.cluster.rebuild_rules import (
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.protocol import wire
+from secagg.protocol.jobs import format_job_suffix
 from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import (
     ClusterState,
+    FederationState,
     get_roster_key,
     get_version_key,
 )
@@ -42,6 +45,7 @@ from secagg.storage.ledger.directory import open_node_ledger
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
 from secagg.storage.ledger.genesis import create_genesis_entry
 from secagg.storage.ledger.index import RecordIndex, read_records
+from secagg.storage.ledger.job_states import read_job_states
 
 _OWN_NAME = "this disk"
 
@@ -54,14 +58,20 @@ class SourceHistory:
     chain: Chain
     records: dict[str, bytes]
     read_entry: ReadEntry
+    states: Mapping[str, ClusterState]
+    """By job. It lacks a job of `federation.job_names` if no source has any entry of that job."""
 
     @cached_property
-    def state(self) -> ClusterState:
+    def federation(self) -> FederationState:
         return upgrade_state(self.head.state).state
 
+    @cached_property
+    def versions(self) -> dict[str, int]:
+        return {job: state.head_manifest.version for job, state in self.states.items()}
+
     @property
-    def version(self) -> int:
-        return self.state.head_manifest.version
+    def version_count(self) -> int:
+        return _count_versions(self.states)
 
     @cached_property
     def commands(self) -> dict[tuple[int, float], AuditRecord]:
@@ -73,20 +83,35 @@ class SourceHistory:
     def list_commands_beyond(self, other: "SourceHistory") -> list[AuditRecord]:
         return [record for key, record in self.commands.items() if key not in other.commands]
 
-    def has_versions_of(self, state: ClusterState) -> bool:
-        """A manifest that a gap has lost counts as equal, because the gap is reported anyway."""
-        version = state.head_manifest.version
-        manifest = self.records.get(get_version_key(version), state.head)
-        return version <= self.version and manifest == state.head
+    def find_missing_head(self, states: Mapping[str, ClusterState]) -> ClusterState | None:
+        """Return the first of `states` whose head version this history lacks.
+
+        A manifest that a gap has lost counts as equal, because the gap is reported anyway.
+        """
+        for job, state in states.items():
+            version = state.head_manifest.version
+            manifest = self.records.get(get_version_key(version, job), state.head)
+            if version > self.versions.get(job, NO_VERSION) or manifest != state.head:
+                return state
+        return None
 
     def can_replace(self, other: "SourceHistory") -> bool:
         """Whether this extends `other` by commands, or by versions that it has not discarded."""
-        if not self.has_versions_of(other.state):
+        if self.find_missing_head(other.states):
             return False
-        if self.version == other.version:
+        if self.versions == other.versions:
             return self.commands.keys() > other.commands.keys()
         commands = other.list_commands_beyond(self)
-        return not any(is_version_discarded(record, other.version + 1) for record in commands)
+        return not any(
+            is_version_discarded(record, other_version + 1, job)
+            for job, version in self.versions.items()
+            if version > (other_version := other.versions.get(job, NO_VERSION))
+            for record in commands
+        )
+
+
+def _count_versions(states: Mapping[str, ClusterState]) -> int:
+    return sum(state.head_manifest.version + 1 for state in states.values())
 
 
 @dataclass(frozen=True)
@@ -106,16 +131,17 @@ def read_source_history(
     node: NodeDirectory, head: Entry, chain: Chain, read_entry: ReadEntry
 ) -> SourceHistory:
     records = dict(read_records(RecordIndex(chain.headers).list_locations(), read_entry))
+    states = read_job_states(head, chain.headers, read_entry)
     if chain.gaps:
-        state = upgrade_state(head.state).state
         genesis_entry = create_genesis_entry(read_genesis(node), ())
         deleted_keys = {key for header in chain.headers for key in header.deleted_keys}
         derived = genesis_entry.records | derive_lost_records(chain.gaps, read_entry)
         records = {key: item for key, item in derived.items() if key not in deleted_keys} | records
-        records[get_version_key(state.head_manifest.version)] = state.head
-        records[get_roster_key(state.roster.digest)] = wire.encode(state.roster)
-        delete_discarded_records(records, state)
-    return SourceHistory(head, chain, records, read_entry)
+        for job, state in states.items():
+            records[get_version_key(state.head_manifest.version, job)] = state.head
+            records[get_roster_key(state.roster.digest)] = wire.encode(state.roster)
+            delete_discarded_records(records, state)
+    return SourceHistory(head, chain, records, read_entry, states)
 
 
 async def choose_history(
@@ -128,7 +154,7 @@ async def choose_history(
     """The keys of `offered_summaries` are paths. `file_ids` are those of all entry files."""
 
     async def load_history(header: EntryHeader) -> SourceHistory:
-        head = await pool.load_entry(header.id)
+        head = await pool.load_head(header.id)
         return read_source_history(node, head, await pool.load_chain(header), pool.read_entry)
 
     other_summaries = {**survey.peer_summaries, **offered_summaries}
@@ -161,13 +187,15 @@ async def choose_history(
         losses.append(describe_lost_successor(max(lost_ids), chosen.head))
     for header in plan.discarded_heads:
         if not knows_recoveries(chosen.head.header, header):
+            versions = describe_versions((await load_history(header)).versions)
             losses.append(
                 "Another history, from a `recover` or `restore` of which this one does not know, "
-                f"ends with version {(await load_history(header)).version} in the entry "
-                f"{header.id}. It will be discarded."
+                f"ends with {versions} in the entry {header.id}. It will be discarded."
             )
     losses += filter(None, (_describe_surplus(*item, chosen) for item in histories.items()))
-    revocations = (item for other in histories.values() for item in other.state.signed_revocations)
+    revocations = (
+        item for other in histories.values() for item in other.federation.signed_revocations
+    )
     return Choice(chosen, losses, tuple(revocations))
 
 
@@ -187,7 +215,7 @@ def _select_longest(
         longest = max(regular.values(), key=lambda item: item.head.header.position, default=highest)
     for name, item in regular.items():
         is_same_recovery = item.head.recovery_ids == longest.head.recovery_ids
-        is_offered_version = name in offered_names and item.version > longest.version
+        is_offered_version = name in offered_names and item.version_count > longest.version_count
         if (is_same_recovery or is_offered_version) and item.can_replace(longest):
             longest = item
     return longest if longest.can_replace(highest) else highest
@@ -195,9 +223,10 @@ def _select_longest(
 
 def _describe_surplus(name: str, other: SourceHistory, chosen: SourceHistory) -> str | None:
     subject = name.capitalize() if name == _OWN_NAME else name
-    if not chosen.has_versions_of(other.state):
+    if state := chosen.find_missing_head(other.states):
         return (
-            f"{subject} has versions up to version {other.version} of a branch that this recovery "
+            f"{subject} has versions up to version {state.head_manifest.version}"
+            f"{format_job_suffix(state.job)} of a branch that this recovery "
             "does not continue. `secagg restore` with a backup of that branch returns to them."
         )
     if command_count := len(other.list_commands_beyond(chosen)):
@@ -219,12 +248,13 @@ def _require_own_history(node: NodeDirectory, chosen: SourceHistory) -> None:
         return
     if released.header.chain_tip in {header.id for header in chosen.chain.headers}:
         return
-    state = upgrade_state(released.state).state
-    version = state.head_manifest.version
-    if chosen.has_versions_of(state) and (chosen.chain.gaps or chosen.version > version):
+    states = read_disk_states(ledger, released)
+    is_longer = chosen.version_count > _count_versions(states)
+    if not chosen.find_missing_head(states) and (chosen.chain.gaps or is_longer):
         return
+    versions = describe_versions({job: item.head_manifest.version for job, item in states.items()})
     raise ConfigurationError(
         f"nothing was changed, because the entry {chosen.head.id} of another source does not "
-        f"continue this disk's history, which has version {version}. To keep this disk's history, "
+        f"continue this disk's history, which has {versions}. To keep this disk's history, "
         "repeat the command without that source. To replace it, run `secagg restore`"
     )

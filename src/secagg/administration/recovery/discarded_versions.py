@@ -7,20 +7,20 @@ from dataclasses import dataclass
 
 from secagg.configuration import NodeConfig
 from secagg.protocol.differencing import require_disclosure_acceptance
-from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.membership import verify_policy, verify_roster
 from secagg.protocol.operations import AuditRecord
-from secagg.protocol.rounds.state import ClusterState, get_audit_key
+from secagg.protocol.rounds.state import FederationState, get_audit_key
 from secagg.protocol.wire import encode
 
 
 @dataclass(frozen=True)
 class DiscardVersions:
-    """The versions after `version` are given up."""
+    """The versions after `version` are given up. With `NO_VERSION`, the job is."""
 
     version: int
     newest_version: int | None
-    """None if they are in a store of an earlier release, which the command cannot read."""
+    """None if the command cannot read them, as in a store of an earlier release."""
     accepts_disclosure: bool
     job: str = DEFAULT_JOB
 
@@ -29,14 +29,14 @@ class DiscardVersions:
     ) -> None:
         """Raise `ConfigurationError` if the federation's samples may disclose an update."""
         require_disclosure_acceptance(
-            f"discarding the versions after version {self.version}",
+            f"discarding the versions after version {self.version}{format_job_suffix(self.job)}",
             verify_policy(config.authority_key, signed_policy, self.job).sample_size,
             verify_roster(config.authority_key, signed_roster),
             is_accepted=self.accepts_disclosure,
         )
 
-    def create_records(self, config: NodeConfig, state: ClusterState) -> dict[str, bytes]:
-        """`state` is the recovered one. No command can change it, as a leader claims it first."""
+    def create_records(self, config: NodeConfig, state: FederationState) -> dict[str, bytes]:
+        """No command may ever use the sequence number of `state`."""
         record = AuditRecord(
             sequence_number=state.sequence_number,
             time=state.updated_at,

@@ -6,16 +6,18 @@ recovery entry, whose new recovery ID outranks every other entry. The next rebui
 
 import asyncio
 import contextlib
-import itertools
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from secagg.administration.backups.blob_copy import copy_missing_blobs
+from secagg.administration.backups.version_selection import (
+    RequestedVersions,
+)
 from secagg.administration.provisioning.launcher import validate_node
 from secagg.administration.queries.client import EncodedManifest
 from secagg.administration.recovery.choice import (
@@ -23,6 +25,11 @@ from secagg.administration.recovery.choice import (
     SourceHistory,
     choose_history,
     read_source_history,
+)
+from secagg.administration.recovery.continuation import (
+    Continuation,
+    open_job_blobs,
+    prepare_continuation,
 )
 from secagg.administration.recovery.discarded_versions import DiscardVersions
 from secagg.administration.recovery.sources import (
@@ -32,7 +39,7 @@ from secagg.administration.recovery.sources import (
     summarize_source,
     survey_replicas,
 )
-from secagg.administration.recovery.state import create_recovered_state, discard_later_versions
+from secagg.administration.recovery.state import create_recovered_state
 from secagg.cluster.copied_entries import delete_copy_record, record_copied_entries
 from secagg.cluster.data_replacement import (
     finish_replacement,
@@ -43,67 +50,49 @@ from secagg.cluster.migration.files import has_released_store
 from secagg.cluster.migration.single_replica import migrate_stopped_replica
 from secagg.cluster.rebuild_rules import RANDOM_ID_BYTES, LedgerSummary, plan_recovery
 from secagg.cluster.recovery_entry import commit_recovery_entry
-from secagg.configuration import NodeAddress, NodeDirectory
-from secagg.errors import ConfigurationError, SecaggError, UnavailableError
-from secagg.identity.revocations import load_revocations, read_unsent_revocations
-from secagg.identity.tls import create_peer_client_context
+from secagg.configuration import NodeDirectory
+from secagg.errors import ConfigurationError, SecaggError
+from secagg.identity.revocations import load_revocations
 from secagg.protocol import wire
-from secagg.protocol.manifest import Manifest
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import verify_policy
-from secagg.protocol.messages import Endpoint
 from secagg.protocol.rounds.state import (
-    ClusterState,
     get_version_key,
 )
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.blobs import BlobStore
-from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob, read_model
+from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob
 from secagg.storage.ledger.chain import trace_chain
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
 from secagg.storage.ledger.entry import Entry, EntryId, create_import_entries
 from secagg.storage.ledger.index import MissingEntryError
-from secagg.transport.client import HttpClient
-
-_BLOB_TIMEOUT_SECONDS = 600.0
-_WORKER_START_SECONDS = 30.0
-"""A replica that has just been started answers as a supervisor before it serves blobs."""
-_RETRY_SECONDS = 0.25
 
 
 @dataclass(frozen=True)
 class RestoreReport:
-    head: EncodedManifest
+    heads: Mapping[str, EncodedManifest]
+    """The version from which each job continues."""
     replaced_path: Path | None
     """Where the entries of a discarded branch will be, if this disk has any."""
     unreachable_names: Sequence[str]
-    incomplete_versions: Sequence[int] = ()
-    """The versions of which the replica lacks a file."""
+    incomplete_versions: Mapping[str, Sequence[int]]
+    """By job, the versions of which the replica lacks a file."""
     backup_damage: Sequence[str] = ()
+
+    @property
+    def head(self) -> EncodedManifest:
+        return self.heads[DEFAULT_JOB]
 
 
 @dataclass(frozen=True)
 class Findings:
     """What the operator must confirm before `recover` changes the ledger."""
 
-    version: int
-    """The version from which training will continue."""
-    newest_version: int
+    versions: Mapping[str, int]
+    """By job, the version from which training will continue."""
+    discards: Sequence[DiscardVersions]
     losses: Sequence[str]
     unreachable_names: Sequence[str]
-
-
-@dataclass(frozen=True)
-class _Continuation:
-    state: ClusterState
-    items: Sequence[EncodedManifest]
-    """The manifests that remain."""
-    deleted_keys: Sequence[str]
-
-
-def select_version(version: int | None, head_version: int, source: Path) -> int:
-    if version is not None and not 0 <= version <= head_version:
-        raise ConfigurationError(f"{source} has no version={version}: expected 0 to {head_version}")
-    return head_version if version is None else version
 
 
 def check_replica(node: NodeDirectory) -> None:
@@ -115,7 +104,7 @@ def check_replica(node: NodeDirectory) -> None:
 
 async def recover_from_disk(
     node: NodeDirectory,
-    version: int | None = None,
+    version: RequestedVersions = None,
     source_paths: Sequence[Path] = (),
     confirm: Callable[[Findings], None] = lambda findings: None,
     *,
@@ -144,18 +133,19 @@ async def recover_from_disk(
             for path in source_paths:
                 with contextlib.suppress(ConfigurationError):  # It may hold only entries.
                     copy_missing_blobs(path, node)
-            continuation = await _prepare_continuation(node, choice, version, survey)
-            final_version = continuation.state.head_manifest.version
-            newest_version = source.version
-            discard = None
-            if final_version < newest_version:
-                discard = DiscardVersions(final_version, newest_version, accepts_disclosure)
-                state = continuation.state
-                roster = read_intact_blob(BlobStore(node.blob_directory), state.roster) or b""
-                discard.require_acceptance(node.config, state.signed_policy, roster)
-            confirm(Findings(final_version, newest_version, losses, survey.unreachable_names))
+            continuation = await prepare_continuation(node, choice, version, survey)
+            discards = [
+                DiscardVersions(kept_version, source.versions.get(job), accepts_disclosure, job)
+                for job, kept_version in continuation.versions.items()
+                if kept_version != source.versions.get(job)
+            ]
+            roster = read_intact_blob(BlobStore(node.blob_directory), source.federation.roster)
+            for discard in discards:
+                if kept := continuation.jobs.get(discard.job):
+                    discard.require_acceptance(node.config, kept.state.signed_policy, roster or b"")
+            confirm(Findings(continuation.versions, discards, losses, survey.unreachable_names))
             return await _commit_recovery(
-                node, source, continuation, survey, other_summaries, discard
+                node, source, continuation, survey, other_summaries, discards
             )
 
 
@@ -163,22 +153,22 @@ async def install_chain(
     node: NodeDirectory,
     entries: Sequence[Entry],
     survey: Survey,
-    version: int | None = None,
-    discard: DiscardVersions | None = None,
+    version: RequestedVersions = None,
+    discards: Sequence[DiscardVersions] = (),
 ) -> RestoreReport:
     """Continue from the last of `entries`, which hold its chain, even if a disk has later ones.
 
     The caller must lock the stopped replica, must have copied the blobs, and must have checked
-    the acceptance of `discard`.
+    the acceptance of `discards`.
     """
     entries_by_id = {entry.id: entry for entry in entries}
     chain = trace_chain(
         entries[-1].header, {key: item.header for key, item in entries_by_id.items()}
     )
     source = read_source_history(node, entries[-1], chain, entries_by_id.get)
-    continuation = await _prepare_continuation(node, Choice(source, [], ()), version, survey)
+    continuation = await prepare_continuation(node, Choice(source, [], ()), version, survey)
     summaries = [LedgerSummary(headers=(source.head.header,)), *survey.peer_summaries.values()]
-    return await _commit_recovery(node, source, continuation, survey, summaries, discard)
+    return await _commit_recovery(node, source, continuation, survey, summaries, discards)
 
 
 def _check_federation(
@@ -187,115 +177,12 @@ def _check_federation(
     """Only this federation's authority signs its policies."""
     for entry in filter(None, (ledger.read_entry(header.id) for header in summary.headers)):
         try:
-            verify_policy(node.config.authority_key, upgrade_state(entry.state).state.signed_policy)
+            state = upgrade_state(entry.state).state
+            verify_policy(node.config.authority_key, state.signed_policy, state.job)
         except SecaggError:
             raise ConfigurationError(
                 f"{path} belongs to another federation than {node.path}"
             ) from None
-
-
-def _list_linked_manifests(
-    records: Mapping[str, bytes], last_version: int
-) -> list[EncodedManifest]:
-    """Return the manifests before the first one that is absent or follows another predecessor."""
-    items: list[EncodedManifest] = []
-    while len(items) <= last_version and (data := records.get(get_version_key(len(items)))):
-        item = EncodedManifest(data)
-        if items and item.manifest.previous_digest != items[-1].digest:
-            return items[:-1]  # The earlier one is of a discarded branch that bridged a gap.
-        items.append(item)
-    return items
-
-
-async def _prepare_continuation(
-    node: NodeDirectory, choice: Choice, version: int | None, survey: Survey
-) -> _Continuation:
-    """Refuse unless training can continue from `version`. This writes only blobs."""
-    blobs = BlobStore(node.blob_directory)
-    source = choice.history
-    state = source.state
-    head_version = state.head_manifest.version
-    version = select_version(version, head_version, node.data_directory)
-    items = _list_linked_manifests(source.records, head_version)
-    if version >= len(items):
-        raise ConfigurationError(
-            f"no source has an intact record of version {len(items)}, and nothing was changed; "
-            "offer another disk or a backup with --from"
-            + (f", or pass --version {len(items) - 1} to discard the later ones" if items else "")
-            + "".join(f"\n  {loss}" for loss in choice.losses)
-        )
-    deleted_keys: list[str] = []
-    if version < head_version:
-        await _fetch_blobs(node, survey, [item.manifest.evidence for item in items[version:][:2]])
-        state, deleted_keys = discard_later_versions(
-            state, source.records, items, version, lambda blob: read_intact_blob(blobs, blob)
-        )
-    # Other nodes and a restored authority may lack what this directory has stored.
-    revocations = (*load_revocations(node).entries, *read_unsent_revocations(node))
-    revocations += choice.signed_revocations
-    state = replace(
-        state,
-        signed_revocations=tuple(dict.fromkeys((*state.signed_revocations, *revocations))),
-    )
-    head = items[version].manifest
-    base = state.signed_base.model if state.signed_base else None
-    frozen_blobs = {head.frozen, head.apply_base(state.signed_base).frozen}
-    await _fetch_blobs(node, survey, [state.roster, base, head.model, head.evidence, *frozen_blobs])
-    _prepare_head(node, [item.manifest for item in items[: version + 1]], state)
-    return _Continuation(state, items[: version + 1], deleted_keys)
-
-
-async def _fetch_blobs(
-    node: NodeDirectory, survey: Survey, references: Iterable[wire.BlobRef | None]
-) -> None:
-    """Copy from the running replicas what this disk lacks, as far as they have it."""
-    blobs = BlobStore(node.blob_directory)
-    peers = [item for item in node.config.replicas if item.name in survey.peer_summaries]
-    deadline = time.monotonic() + _WORKER_START_SECONDS
-
-    async def fetch_blob(client: HttpClient, blob: wire.BlobRef, peer: NodeAddress) -> None:
-        data = await client.request(
-            Endpoint(peer.name, peer.host, peer.ports.peer),
-            "GET",
-            f"/v1/blobs/{blob.attempt}/{blob.digest.hex()}",
-            timeout_seconds=_BLOB_TIMEOUT_SECONDS,
-            max_response_bytes=blob.size,
-        )
-        wire.verify_digest(data, blob.digest, f"the blob from {peer.name}")
-        blobs.write_known_blob(blob, data)
-
-    async with HttpClient(create_peer_client_context(node)) as client:
-        for blob, peer in itertools.product(filter(None, references), peers):
-            while read_intact_blob(blobs, blob) is None:
-                try:
-                    await fetch_blob(client, blob, peer)
-                except SecaggError as error:
-                    if not isinstance(error, UnavailableError) or time.monotonic() > deadline:
-                        break
-                    await asyncio.sleep(_RETRY_SECONDS)
-                else:
-                    break
-
-
-def _prepare_head(node: NodeDirectory, manifests: list[Manifest], state: ClusterState) -> None:
-    """Refuse a head that training cannot continue from, and store its model whole."""
-    blobs, head = BlobStore(node.blob_directory), manifests[-1]
-    remedy = f"copy them with `secagg coordinator copy-files BACKUP {node.path}`"
-    if read_intact_blob(blobs, state.roster) is None:
-        raise ConfigurationError(f"this disk lacks the roster's files; {remedy}")
-    if state.signed_base and read_intact_blob(blobs, state.signed_base.model) is None:
-        raise ConfigurationError(f"this disk lacks the files of the next round's base; {remedy}")
-    frozen = head.apply_base(state.signed_base).frozen
-    if frozen and read_intact_blob(blobs, frozen) is None:
-        raise ConfigurationError(f"this disk lacks the files of the model's frozen part; {remedy}")
-    model = read_model(blobs, manifests)
-    if model is None or (head.evidence and read_intact_blob(blobs, head.evidence) is None):
-        raise ConfigurationError(
-            f"this disk lacks files of version {head.version}, and nothing was changed; {remedy}, "
-            "or pass an earlier --version"
-        )
-    if read_intact_blob(blobs, head.model) is None:
-        blobs.write_known_blob(head.model, model)
 
 
 def _write_chain(node: NodeDirectory, source: SourceHistory) -> EntryId | None:
@@ -316,50 +203,71 @@ def _write_chain(node: NodeDirectory, source: SourceHistory) -> EntryId | None:
     return source.head.header.chain_tip
 
 
+def _create_content(
+    node: NodeDirectory,
+    continuation: Continuation,
+    discards: Sequence[DiscardVersions],
+    recovery_count: int,
+) -> Entry:
+    """Return the recovery entry without its position. It holds the states of all jobs."""
+    nonce, now = secrets.token_bytes(RANDOM_ID_BYTES), time.time()
+    sequence_number = max(item.state.sequence_number for item in continuation.jobs.values())
+    states = {
+        job: create_recovered_state(
+            replace(item.state, sequence_number=sequence_number), nonce, recovery_count, now
+        )
+        for job, item in continuation.jobs.items()
+    }
+    state = states.pop(DEFAULT_JOB)
+    records = {get_version_key(state.head_manifest.version): state.head}
+    for index, discard in enumerate(discards):  # Each audit record needs its own sequence number.
+        state = replace(state, sequence_number=state.sequence_number + bool(index))
+        records |= discard.create_records(node.config, state)
+    return Entry(
+        generation=0,
+        offset=0,
+        state=wire.encode(state),
+        recovered_states={job: wire.encode(item) for job, item in states.items()},
+        records=records,
+        deleted_keys=tuple(continuation.deleted_keys),
+    )
+
+
+def _list_incomplete_versions(blobs: BlobStore, items: Sequence[EncodedManifest]) -> list[int]:
+    return [
+        manifest.version
+        for manifest in (item.manifest for item in items)
+        if not all(map(blobs.has_blob, list_stored_blobs(manifest, is_whole=is_snapshot(manifest))))
+    ]
+
+
 async def _commit_recovery(
     node: NodeDirectory,
     source: SourceHistory,
-    continuation: _Continuation,
+    continuation: Continuation,
     survey: Survey,
     other_summaries: Collection[LedgerSummary],
-    discard: DiscardVersions | None,
+    discards: Sequence[DiscardVersions],
 ) -> RestoreReport:
     ledger = open_node_ledger(node)
     plan = plan_recovery(survey.own_summary, other_summaries)
-    state = create_recovered_state(
-        continuation.state,
-        secrets.token_bytes(RANDOM_ID_BYTES),
-        len(plan.known_ids) + 1,
-        time.time(),
-    )
-    await load_revocations(node).add_entries(state.signed_revocations)  # For etcd's start.
-    audit_records = discard.create_records(node.config, state) if discard else {}
+    content = _create_content(node, continuation, discards, len(plan.known_ids) + 1)
+    revocations = continuation.jobs[DEFAULT_JOB].state.signed_revocations
+    await load_revocations(node).add_entries(revocations)  # For etcd's start.
     new_chain: list[Entry] = []
     if has_released_store(node):  # It must stay in place until the whole ledger replaces it.
         new_chain = list(create_import_entries(sorted(source.records.items())))
     tip_id = new_chain[-1].id if new_chain else await asyncio.to_thread(_write_chain, node, source)
-    content = Entry(
-        job_id=source.head.job_id,
-        generation=0,
-        offset=0,
-        previous=tip_id,
-        state=wire.encode(state),
-        records={get_version_key(state.head_manifest.version): state.head} | audit_records,
-        deleted_keys=tuple(continuation.deleted_keys),
-    )
-    commit_recovery_entry(node, plan, content, new_chain)
+    commit_recovery_entry(node, plan, replace(content, previous=tip_id), new_chain)
     delete_copy_record(node)
-    has_blob = BlobStore(node.blob_directory).has_blob
-    incomplete_versions = [
-        manifest.version
-        for manifest in (item.manifest for item in continuation.items)
-        if not all(map(has_blob, list_stored_blobs(manifest, is_whole=is_snapshot(manifest))))
-    ]
-    own_state = survey.states.get(node.config.name)
-    has_other_branch = own_state is not None and not source.has_versions_of(own_state)
+    has_other_branch = source.find_missing_head(survey.states.get(node.config.name, {}))
     return RestoreReport(
-        continuation.items[-1],
+        {job: item.items[-1] for job, item in continuation.jobs.items()},
         ledger.forks.path if has_other_branch else None,
         survey.unreachable_names,
-        incomplete_versions,
+        {
+            job: versions
+            for job, item in continuation.jobs.items()
+            if (versions := _list_incomplete_versions(open_job_blobs(node, job), item.items))
+        },
     )

@@ -18,16 +18,25 @@ from secagg.administration.backups.blob_copy import find_data_directory
 from secagg.administration.backups.chain_copy import AUDIT_PREFIX
 from secagg.administration.backups.directory import Backup, BackupIndex
 from secagg.administration.backups.history import create_aggregator_records, create_released_state
-from secagg.administration.backups.verification import VerifiedBackup, verify_backup
+from secagg.administration.backups.verification import (
+    VerifiedBackup,
+    list_damage,
+    verify_jobs,
+)
+from secagg.administration.backups.version_selection import (
+    NO_VERSION,
+    RequestedVersions,
+    select_versions,
+)
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.queries.client import EncodedManifest
 from secagg.administration.recovery.choice import read_genesis
+from secagg.administration.recovery.continuation import open_job_blobs
 from secagg.administration.recovery.discarded_versions import DiscardVersions
 from secagg.administration.recovery.recover import (
     RestoreReport,
     check_replica,
     install_chain,
-    select_version,
 )
 from secagg.administration.recovery.sources import Survey, survey_replicas
 from secagg.cluster.data_replacement import (
@@ -36,13 +45,14 @@ from secagg.cluster.data_replacement import (
 )
 from secagg.cluster.migration.files import has_released_store
 from secagg.cluster.migration.single_replica import migrate_stopped_replica
-from secagg.configuration import Genesis, NodeDirectory
+from secagg.configuration import Genesis, NodeDirectory, get_job_directory
 from secagg.errors import ConfigurationError
 from secagg.protocol import wire
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.operations import AuditRecord
-from secagg.protocol.rounds.state import get_roster_key
-from secagg.protocol.rounds.upgrade import upgrade_state
+from secagg.protocol.rounds.state import ClusterState, get_roster_key
 from secagg.storage.blobs import BlobStore
+from secagg.storage.files import create_directory
 from secagg.storage.history import read_intact_blob
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
 from secagg.storage.ledger.entry import Entry, create_import_entries
@@ -64,12 +74,12 @@ def open_backup(path: Path, sources: Sequence[Path], node: NodeDirectory | None 
     directories = [find_data_directory(source) for source in sources]
     directories += [node.data_directory] if node else []
     genesis = read_genesis(node) if node else None
-    stores = [BlobStore(directory / "blobs") for directory in directories]
     ledgers = [LedgerDirectory(directory / "ledger") for directory in directories]
 
-    def read_fallback_blob(blob: wire.BlobRef) -> bytes | None:
+    def read_fallback_blob(job: str, blob: wire.BlobRef) -> bytes | None:
         if genesis and blob.digest == wire.compute_digest(genesis.signed_roster):
             return genesis.signed_roster
+        stores = (BlobStore(get_job_directory(item, job) / "blobs") for item in directories)
         copies = (read_intact_blob(store, blob) or correct_blob(store, blob) for store in stores)
         return next(filter(None, copies), None)
 
@@ -80,20 +90,20 @@ async def restore_backup(
     path: Path,
     node: NodeDirectory,
     report_progress: ProgressCallback = ignore_progress,
-    version: int | None = None,
+    version: RequestedVersions = None,
     confirm_plan: Callable[[RestorePlan], None] = lambda _: None,
     sources: Sequence[Path] = (),
     *,
     accepts_disclosure: bool = False,
 ) -> RestoreReport:
-    """Make the backup, up to `version` or its newest, the state of the cluster.
+    """Make the backup, with each job up to `version` or its newest, the state of the cluster.
 
     `confirm_plan` may raise to keep everything. `sources` are further backups or node directories.
     """
     check_replica(node)
     genesis = read_genesis(node)
     index = Backup(path).read_index()
-    version = select_version(version, index.head_version, path)
+    versions = select_versions(version, index.head_versions, path)
     config = node.config
     if (index.federation_id, index.authority_key) != (config.federation_id, config.authority_key):
         raise ConfigurationError(f"{path} is a backup of another federation than {node.path}")
@@ -104,68 +114,93 @@ async def restore_backup(
         with contextlib.suppress(ConfigurationError):  # The plan names a store that remains.
             migrate_stopped_replica(node)
         backup = open_backup(path, sources, node)
-        verified = verify_backup(backup, index, version, report_progress)
-        if verified.history.manifests[0].data != genesis.manifest:
+        verified_jobs = verify_jobs(backup, index, versions, report_progress)
+        if verified_jobs[DEFAULT_JOB].history.manifests[0].data != genesis.manifest:
             raise ConfigurationError(f"version 0 of {path} differs from {node.genesis_path}")
         survey = await survey_replicas(node)
-        lost_versions = _describe_lost_versions(index, verified.history.manifests, survey)
+        lost_versions = _describe_lost_versions(index, verified_jobs, survey)
         _refuse_later_peer(lost_versions, survey)
-        later_data = _describe_released_store(node, index) or lost_versions.get(config.name)
-        discard = _find_discard(node, index, survey, version, lost_versions, accepts_disclosure)
-        if discard:
+        later_data = _describe_released_store(node, index)
+        if later_data is None and config.name in lost_versions:
+            later_data = _format_findings(config.name, lost_versions[config.name])
+        discards = _list_discards(node, index, survey, versions, lost_versions, accepts_disclosure)
+        for discard in (item for item in discards if item.job in verified_jobs):
             rosters = (backup.read_blob(blob) for blob in reversed(index.rosters))
             discard.require_acceptance(
                 config,
-                index.signed_policy or genesis.signed_policy,
+                index.job_indexes[discard.job].signed_policy or genesis.signed_policy,
                 next(filter(None, rosters), genesis.signed_roster),
             )
-        confirm_plan(RestorePlan(verified.damage, later_data))
-        _copy_blobs(backup, verified, version, node, report_progress)
-        entries = _create_entries(index, verified, node, genesis)
-        report = await install_chain(node, entries, survey, version, discard)
-    return replace_fields(report, backup_damage=verified.damage)
+        confirm_plan(RestorePlan(damage := list_damage(verified_jobs), later_data))
+        for job, verified in verified_jobs.items():
+            _copy_blobs(backup.select_job(job), verified, versions[job], node, report_progress)
+        entries = _create_entries(index, verified_jobs, node, genesis)
+        report = await install_chain(node, entries, survey, versions, discards)
+    return replace_fields(report, backup_damage=damage)
+
+
+def _describe_lost_head(
+    state: ClusterState, index: BackupIndex, items: Sequence[EncodedManifest], job: str
+) -> str | None:
+    """Describe what `state` has beyond the backup. `items` are the backup's versions of `job`."""
+    version, suffix = state.head_manifest.version, format_job_suffix(job)
+    if (head_version := index.head_versions.get(job)) is None:
+        return f"the job {job}, unlike the backup"
+    if version > head_version:
+        count = version - head_version
+        return f"{count} version(s){suffix} after the backup's version {head_version}"
+    if version < len(items) and items[version].data != state.head:
+        return f"another version {version}{suffix} than the backup"
+    return None
 
 
 def _describe_lost_versions(
-    index: BackupIndex, items: Sequence[EncodedManifest], survey: Survey
-) -> dict[str, str]:
-    """Return a description for each surveyed disk that has a version which the backup lacks."""
-    descriptions = {}
-    for name, state in survey.states.items():
-        version = state.head_manifest.version
-        if version > index.head_version:
-            count = version - index.head_version
-            finding = f"{count} version(s) after the backup's version {index.head_version}"
-        elif version < len(items) and items[version].data != state.head:
-            finding = f"another version {version} than the backup"
-        else:
-            continue
-        descriptions[name] = f"{name} has {finding}, which `secagg coordinator recover` keeps"
+    index: BackupIndex, verified_jobs: Mapping[str, VerifiedBackup], survey: Survey
+) -> dict[str, dict[str, str]]:
+    """Describe the versions that a surveyed disk has and the backup lacks, by replica and job."""
+    descriptions: dict[str, dict[str, str]] = {}
+    for name, states in survey.states.items():
+        for job, state in states.items():
+            items = verified_jobs[job].history.manifests if job in verified_jobs else ()
+            if finding := _describe_lost_head(state, index, items, job):
+                descriptions.setdefault(name, {})[job] = finding
     return descriptions
 
 
-def _find_discard(
+def _format_findings(name: str, findings: Mapping[str, str]) -> str:
+    return f"{name} has {' and '.join(findings.values())}, which `secagg coordinator recover` keeps"
+
+
+def _list_discards(
     node: NodeDirectory,
     index: BackupIndex,
     survey: Survey,
-    version: int,
-    lost_versions: Mapping[str, str],
+    versions: Mapping[str, int],
+    lost_versions: Mapping[str, Mapping[str, str]],
     accepts_disclosure: bool,
-) -> DiscardVersions | None:
+) -> list[DiscardVersions]:
     """Only the backup, this disk and the running peers can show that other versions exist."""
+    jobs = {job for findings in lost_versions.values() for job in findings}
+    jobs.update(job for job, version in versions.items() if version != index.head_versions[job])
+    discards = []
     if has_released_store(node):
-        return DiscardVersions(version, None, accepts_disclosure)
-    if version == index.head_version and not lost_versions:
-        return None
-    versions = (state.head_manifest.version for state in survey.states.values())
-    return DiscardVersions(version, max([index.head_version, *versions]), accepts_disclosure)
+        jobs.discard(DEFAULT_JOB)
+        discards.append(DiscardVersions(versions[DEFAULT_JOB], None, accepts_disclosure))
+    for job in sorted(jobs):
+        states = (item[job] for item in survey.states.values() if job in item)
+        known_versions = (state.head_manifest.version for state in states)
+        newest_version = max([index.head_versions.get(job, 0), *known_versions])
+        version = versions.get(job, NO_VERSION)
+        discards.append(DiscardVersions(version, newest_version, accepts_disclosure, job))
+    return discards
 
 
-def _refuse_later_peer(lost_versions: Mapping[str, str], survey: Survey) -> None:
+def _refuse_later_peer(lost_versions: Mapping[str, Mapping[str, str]], survey: Survey) -> None:
     """Versions are discarded only after the operator has stopped every replica."""
     if survey.peer_summaries and lost_versions:
+        descriptions = (_format_findings(*item) for item in lost_versions.items())
         raise ConfigurationError(
-            f"nothing was changed, because {'; '.join(lost_versions.values())}. If that fails, "
+            f"nothing was changed, because {'; '.join(descriptions)}. If that fails, "
             "or to discard them, repeat this command while every replica is stopped"
         )
 
@@ -187,8 +222,9 @@ def _copy_blobs(
     report_progress: ProgressCallback,
 ) -> None:
     """Also copy the next version's certificate, which names a known sum on `version`."""
-    store, items = BlobStore(node.blob_directory), verified.history.manifests
+    store, items = open_job_blobs(node, backup.job), verified.history.manifests
     node.data_directory.mkdir(mode=0o700, exist_ok=True)
+    create_directory(node.get_job_directory(backup.job))
     model = items[version].manifest.model
     blobs = [blob for blob in verified.blobs if read_intact_blob(store, blob) is None]
     required_bytes = sum(blob.size for blob in (*blobs, model))
@@ -210,20 +246,38 @@ def _copy_blobs(
             store.write_known_blob(evidence, data)
 
 
+def _create_job_state(
+    index: BackupIndex, verified: VerifiedBackup, genesis: Genesis, job: str
+) -> ClusterState:
+    history = verified.history
+    state = history.states.get(job) or create_released_state(index, history.manifests, genesis, job)
+    return replace(
+        state,
+        signed_base=verified.signed_base,
+        # The index has a further copy of these, in case the newest entry is lost.
+        signed_policy=index.signed_policy or state.signed_policy,
+        settings=index.settings or state.settings,
+    )
+
+
 def _create_entries(
-    index: BackupIndex, verified: VerifiedBackup, node: NodeDirectory, genesis: Genesis
+    index: BackupIndex,
+    verified_jobs: Mapping[str, VerifiedBackup],
+    node: NodeDirectory,
+    genesis: Genesis,
 ) -> list[Entry]:
-    """Return a whole chain with the backup's records, whose last entry has the state.
+    """Return a whole chain with the backup's records, whose last entry has all states.
 
     The replica's own command log and certificates stay, although the commands lose their effect.
     """
+    verified = verified_jobs[DEFAULT_JOB]
     history, store = verified.history, BlobStore(node.blob_directory)
     head = history.head or Entry(generation=0, offset=1)
-    state = (
-        upgrade_state(head.state).state
-        if head.state
-        else create_released_state(index, history.manifests, genesis)
-    )
+    states = {
+        job: _create_job_state(index.job_indexes[job], item, genesis, job)
+        for job, item in verified_jobs.items()
+    }
+    state = states.pop(DEFAULT_JOB)
     first_roster = store.write_blob(0, genesis.signed_roster)
     rosters = [first_roster, *(blob for blob in index.rosters if blob in verified.blobs)]
     signed_renewals = select_latest_renewals(index.authority_key, index.signed_renewals, store)
@@ -234,10 +288,7 @@ def _create_entries(
     command_numbers = (wire.decode(value, AuditRecord).sequence_number + 1 for value in commands)
     state = replace(
         state,
-        signed_base=verified.signed_base,
-        # The index has a further copy of these, in case the newest entry is lost.
-        signed_policy=index.signed_policy or state.signed_policy,
-        settings=index.settings or state.settings,
+        job_names=tuple(index.job_indexes),
         roster=rosters[-1],
         renewals=store.write_blob(0, signed_renewals) if signed_renewals else None,
         signed_revocations=tuple(
@@ -247,7 +298,14 @@ def _create_entries(
     )
     entries = list(create_import_entries(sorted(records.items())))
     head = replace(
-        head, previous=entries[-1].id, state=wire.encode(state), records={}, deleted_keys=()
+        head,
+        job_id=DEFAULT_JOB,
+        previous=entries[-1].id,
+        state=wire.encode(state),
+        state_entry_ids={},
+        recovered_states={job: wire.encode(item) for job, item in states.items()},
+        records={},
+        deleted_keys=(),
     )
     return [*entries, head]
 

@@ -21,11 +21,11 @@ from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.identity.tls import create_peer_client_context
 from secagg.protocol.rounds.state import ClusterState
-from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.ledger.chain import Chain, trace_chain
 from secagg.storage.ledger.directory import LedgerDirectory, LedgerUnion, open_node_ledger
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
 from secagg.storage.ledger.index import MissingEntryError
+from secagg.storage.ledger.job_states import read_job_states
 
 
 @dataclass(frozen=True)
@@ -34,8 +34,8 @@ class Survey:
 
     own_summary: LedgerSummary
     peer_summaries: Mapping[str, LedgerSummary] = field(default_factory=dict)
-    states: Mapping[str, ClusterState] = field(default_factory=dict)
-    """The newest state on each of those disks that has a ledger, by replica name."""
+    states: Mapping[str, Mapping[str, ClusterState]] = field(default_factory=dict)
+    """The newest states on each of those disks that has a ledger, by replica name and job."""
     unreachable_names: Sequence[str] = ()
 
 
@@ -73,6 +73,22 @@ async def _fetch_reports(peers: PeerClient, names: Sequence[str]) -> dict[str, R
     return {name: report for name, report in reports.items() if report.name == name}
 
 
+async def _fetch_states(peers: PeerClient, name: str, head_id: EntryId) -> dict[str, ClusterState]:
+    head = (await peers.fetch_chain_page([name], head_id))[0]
+    entries = {}
+    for entry_id in head.state_entry_ids.values():
+        with contextlib.suppress(MissingEntryError):
+            entries[entry_id] = (await peers.fetch_chain_page([name], entry_id))[0]
+    return read_job_states(head, (), entries.get)
+
+
+def read_disk_states(ledger: LedgerDirectory, head: Entry) -> dict[str, ClusterState]:
+    """Only a disk that has lost a job's newest entry is scanned for an earlier one."""
+    is_complete = all(map(ledger.read_entry, head.state_entry_ids.values()))
+    chain = () if is_complete else trace_chain(head.header, ledger.read_headers()).headers
+    return read_job_states(head, chain, ledger.read_entry)
+
+
 async def survey_replicas(node: NodeDirectory) -> Survey:
     """Raise `ConfigurationError` beside a serving majority, or a replica that cannot be read."""
     own_name = node.config.name
@@ -97,13 +113,12 @@ async def survey_replicas(node: NodeDirectory) -> Survey:
             )
         for name, summary in summaries.items():
             if head := plan_recovery(summary, ()).head:
-                entry = (await peers.fetch_chain_page([name], head.id))[0]
-                states[name] = upgrade_state(entry.state).state
+                states[name] = await _fetch_states(peers, name, head.id)
     disk = ReplicaDisk(node)
     own_summary = disk.create_summary()
     head = plan_recovery(own_summary, ()).head
     if own_entry := head and disk.ledger.read_entry(head.id):
-        states[own_name] = upgrade_state(own_entry.state).state
+        states[own_name] = read_disk_states(disk.ledger, own_entry)
     return Survey(own_summary, summaries, states, sorted(set(names) - reports.keys()))
 
 
@@ -164,10 +179,13 @@ class EntryPool:
                 self._add_entries(await self._peers.fetch_chain_page(self._peer_names, entry_id))
         return entry_id in self._union.headers
 
-    async def load_entry(self, entry_id: EntryId) -> Entry:
+    async def load_head(self, entry_id: EntryId) -> Entry:
+        """Also fetch the entries with the other jobs' states, as far as a source has them."""
         await self._fetch_entry(entry_id)
         if (entry := self.read_entry(entry_id)) is None:
             raise MissingEntryError(entry_id)
+        for state_entry_id in entry.state_entry_ids.values():
+            await self._fetch_entry(state_entry_id)
         return entry
 
     async def load_chain(self, head: EntryHeader) -> Chain:

@@ -114,9 +114,10 @@ def discard_later_versions(
     read_blob: Callable[[wire.BlobRef], bytes | None],
 ) -> tuple[ClusterState, list[str]]:
     """Return the state whose head is `version`, and the keys of the records to delete."""
-    first_key, last_key = get_attempt_key(0), get_attempt_key(state.attempt_count)
+    job, later_versions = state.job, range(version + 1, state.head_manifest.version + 1)
+    first_key, last_key = get_attempt_key(0, job), get_attempt_key(state.attempt_count, job)
     deleted_keys = [
-        *map(get_version_key, range(version + 1, state.head_manifest.version + 1)),
+        *(get_version_key(item, job) for item in later_versions),
         *(
             key
             for key, value in records.items()
@@ -127,11 +128,10 @@ def discard_later_versions(
     membership = (state.signed_policy, state.roster)
     earlier_state = create_state(items, version, read_blob, membership, state.settings)
     state = replace(
-        earlier_state,
-        signed_revocations=state.signed_revocations,
-        renewals=state.renewals,
+        earlier_state.adopt_federation(state),
+        job=job,
+        is_archived=state.is_archived,
         attempt_count=state.attempt_count,
-        epoch=state.epoch,
         sequence_number=state.sequence_number,
     )
     return state, deleted_keys

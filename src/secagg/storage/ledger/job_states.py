@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
-from secagg.storage.ledger.index import MissingEntryError
 
 
 def salvage_job_states(
@@ -15,15 +14,15 @@ def salvage_job_states(
 
     A backup holds only the chain, and a disk may have lost an entry without records. The job's
     newest entry of the chain then stands in. It has every version and every command, because each
-    of those writes a record, so it lacks only the progress of the attempt that was open.
+    of those writes a record, so it lacks only the progress of the attempt that was open. A job
+    without any readable entry is omitted.
     """
     states = dict(head.states)
     for job, entry_id in head.state_entry_ids.items():
         earlier_ids = (header.id for header in reversed(chain))
         entries = filter(None, map(read_entry, (entry_id, *earlier_ids)))
-        if (entry := next((item for item in entries if job in item.states), None)) is None:
-            raise MissingEntryError(entry_id)
-        states[job] = entry.states[job]
+        if entry := next((item for item in entries if job in item.states), None):
+            states[job] = entry.states[job]
     return states
 
 
@@ -36,4 +35,5 @@ def read_job_states(
     return {
         job: upgrade_state(encoded_states[job]).state.adopt_federation(federation)
         for job in federation.job_names
+        if job in encoded_states
     }

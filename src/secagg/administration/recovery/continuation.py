@@ -1,0 +1,207 @@
+"""The state from which a recovery continues each job, and the files that it needs."""
+
+import asyncio
+import itertools
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from secagg.administration.backups.version_selection import (
+    NO_VERSION,
+    RequestedVersions,
+    format_version_option,
+    select_versions,
+)
+from secagg.administration.queries.client import EncodedManifest
+from secagg.administration.recovery.choice import (
+    Choice,
+)
+from secagg.administration.recovery.sources import (
+    Survey,
+)
+from secagg.administration.recovery.state import discard_later_versions
+from secagg.configuration import NodeAddress, NodeDirectory
+from secagg.errors import ConfigurationError, SecaggError, UnavailableError
+from secagg.identity.revocations import load_revocations, read_unsent_revocations
+from secagg.identity.tls import create_peer_client_context
+from secagg.protocol import wire
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix, get_job_key, get_job_path
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.rounds.state import (
+    ClusterState,
+    FederationState,
+    get_version_key,
+)
+from secagg.storage.blobs import BlobStore
+from secagg.storage.files import create_directory
+from secagg.storage.history import read_intact_blob, read_model
+from secagg.transport.client import HttpClient
+
+_BLOB_TIMEOUT_SECONDS = 600.0
+_WORKER_START_SECONDS = 30.0
+"""A replica that has just been started answers as a supervisor before it serves blobs."""
+_RETRY_SECONDS = 0.25
+
+
+@dataclass(frozen=True)
+class JobContinuation:
+    state: ClusterState
+    items: Sequence[EncodedManifest]
+    """The manifests that remain."""
+    deleted_keys: Sequence[str]
+
+
+@dataclass(frozen=True)
+class Continuation:
+    versions: Mapping[str, int]
+    """For each job of the source, the version from which it continues, or `NO_VERSION`."""
+    jobs: Mapping[str, JobContinuation]
+    """The jobs that remain. Their states have equal values in the federation's fields."""
+    deleted_keys: Sequence[str]
+
+
+def open_job_blobs(node: NodeDirectory, job: str) -> BlobStore:
+    return BlobStore(node.get_job_directory(job) / "blobs")
+
+
+async def prepare_continuation(
+    node: NodeDirectory, choice: Choice, requested: RequestedVersions, survey: Survey
+) -> Continuation:
+    """Refuse unless every job that is not discarded can continue. This writes only blobs."""
+    source = choice.history
+    head_versions = dict.fromkeys(source.federation.job_names, 0) | source.versions
+    versions = select_versions(requested, head_versions, node.data_directory)
+    # Other nodes and a restored authority may lack what this directory has stored.
+    revocations = (
+        *source.federation.signed_revocations,
+        *load_revocations(node).entries,
+        *read_unsent_revocations(node),
+        *choice.signed_revocations,
+    )
+    federation = replace(
+        source.federation,
+        signed_revocations=tuple(dict.fromkeys(revocations)),
+        job_names=tuple(job for job, version in versions.items() if version != NO_VERSION),
+    )
+    await _fetch_blobs(node, survey, DEFAULT_JOB, [federation.roster])
+    jobs, deleted_keys = {}, list[str]()
+    for job, version in versions.items():
+        if version == NO_VERSION:
+            prefix = get_job_key(job, "secagg/")
+            deleted_keys += (key for key in source.records if key.startswith(prefix))
+        else:
+            jobs[job] = await _prepare_job(node, choice, survey, federation, job, version)
+            deleted_keys += jobs[job].deleted_keys
+    return Continuation(versions, jobs, deleted_keys)
+
+
+def _list_linked_manifests(
+    records: Mapping[str, bytes], job: str, last_version: int
+) -> list[EncodedManifest]:
+    """Return the manifests before the first one that is absent or follows another predecessor."""
+    items: list[EncodedManifest] = []
+    while len(items) <= last_version and (data := records.get(get_version_key(len(items), job))):
+        item = EncodedManifest(data)
+        if items and item.manifest.previous_digest != items[-1].digest:
+            return items[:-1]  # The earlier one is of a discarded branch that bridged a gap.
+        items.append(item)
+    return items
+
+
+async def _prepare_job(
+    node: NodeDirectory,
+    choice: Choice,
+    survey: Survey,
+    federation: FederationState,
+    job: str,
+    version: int,
+) -> JobContinuation:
+    source = choice.history
+    head_version = source.versions.get(job, NO_VERSION)
+    items = _list_linked_manifests(source.records, job, head_version)
+    if version >= len(items):
+        option = format_version_option(job, len(items) - 1)
+        has_alternative = items or job != DEFAULT_JOB
+        raise ConfigurationError(
+            f"no source has an intact record of version {len(items)}{format_job_suffix(job)}, and "
+            "nothing was changed; offer another disk or a backup with --from"
+            + (f", or pass {option} to discard the later ones" if has_alternative else "")
+            + "".join(f"\n  {loss}" for loss in choice.losses)
+        )
+    create_directory(node.get_job_directory(job))
+    blobs, state = open_job_blobs(node, job), source.states[job].adopt_federation(federation)
+    deleted_keys: list[str] = []
+    if version < head_version:
+        certificates = [item.manifest.evidence for item in items[version:][:2]]
+        await _fetch_blobs(node, survey, job, certificates)
+        state, deleted_keys = discard_later_versions(
+            state, source.records, items, version, lambda blob: read_intact_blob(blobs, blob)
+        )
+    head = items[version].manifest
+    base = state.signed_base.model if state.signed_base else None
+    frozen_blobs = {head.frozen, head.apply_base(state.signed_base).frozen}
+    await _fetch_blobs(node, survey, job, [base, head.model, head.evidence, *frozen_blobs])
+    _prepare_head(node, [item.manifest for item in items[: version + 1]], state)
+    return JobContinuation(state, items[: version + 1], deleted_keys)
+
+
+async def _fetch_blobs(
+    node: NodeDirectory, survey: Survey, job: str, references: Iterable[wire.BlobRef | None]
+) -> None:
+    """Copy from the running replicas what this disk lacks, as far as they have it."""
+    blobs = open_job_blobs(node, job)
+    peers = [item for item in node.config.replicas if item.name in survey.peer_summaries]
+    deadline = time.monotonic() + _WORKER_START_SECONDS
+
+    async def fetch_blob(client: HttpClient, blob: wire.BlobRef, peer: NodeAddress) -> None:
+        data = await client.request(
+            Endpoint(peer.name, peer.host, peer.ports.peer),
+            "GET",
+            get_job_path(job, f"/v1/blobs/{blob.attempt}/{blob.digest.hex()}"),
+            timeout_seconds=_BLOB_TIMEOUT_SECONDS,
+            max_response_bytes=blob.size,
+        )
+        wire.verify_digest(data, blob.digest, f"the blob from {peer.name}")
+        blobs.write_known_blob(blob, data)
+
+    async with HttpClient(create_peer_client_context(node)) as client:
+        for blob, peer in itertools.product(filter(None, references), peers):
+            while read_intact_blob(blobs, blob) is None:
+                try:
+                    await fetch_blob(client, blob, peer)
+                except SecaggError as error:
+                    if not isinstance(error, UnavailableError) or time.monotonic() > deadline:
+                        break
+                    await asyncio.sleep(_RETRY_SECONDS)
+                else:
+                    break
+
+
+def _prepare_head(node: NodeDirectory, manifests: list[Manifest], state: ClusterState) -> None:
+    """Refuse a head that training cannot continue from, and store its model whole."""
+    blobs, head = open_job_blobs(node, state.job), manifests[-1]
+    suffix = format_job_suffix(state.job)
+    remedy = f"copy them with `secagg coordinator copy-files BACKUP {node.path}`"
+    if read_intact_blob(BlobStore(node.blob_directory), state.roster) is None:
+        raise ConfigurationError(f"this disk lacks the roster's files; {remedy}")
+    if state.signed_base and read_intact_blob(blobs, state.signed_base.model) is None:
+        raise ConfigurationError(
+            f"this disk lacks the files of the next round's base{suffix}; {remedy}"
+        )
+    frozen = head.apply_base(state.signed_base).frozen
+    if frozen and read_intact_blob(blobs, frozen) is None:
+        raise ConfigurationError(
+            f"this disk lacks the files of the model's frozen part{suffix}; {remedy}"
+        )
+    model = read_model(blobs, manifests)
+    if model is None or (head.evidence and read_intact_blob(blobs, head.evidence) is None):
+        raise ConfigurationError(
+            f"this disk lacks files of version {head.version}{suffix}, and nothing was changed; "
+            f"{remedy}, or pass an earlier --version"
+            + (f", as {state.job}=N or {state.job}=none" if suffix else "")
+        )
+    if read_intact_blob(blobs, head.model) is None:
+        blobs.write_known_blob(head.model, model)
