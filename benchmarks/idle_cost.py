@@ -3,8 +3,9 @@
 python -m benchmarks.idle_cost [--sites 2400] [--seconds 45] [--period idle]
 
 It reports the cores and the wake-ups of each role, and the traffic between idle replicas. The
-period is the pause between two rounds of 600 s, a whole round, the report phase while the sampled
-sites train, or the upload phase while they send a small model over very slow links.
+period is the pause between two rounds of 600 s, an attempt without training and the time after
+it, a whole round, the report phase while the sampled sites train, or the upload phase while they
+send a small model over very slow links.
 """
 
 import argparse
@@ -30,6 +31,8 @@ SETTLING_SECONDS = 60.0
 """Sites return to their home nodes meanwhile."""
 MONITORING_SECONDS = 15.0
 """The simulator then asks for the status as often as Prometheus would, not every second."""
+VERSION_COUNT = 3
+"""The second is measured, and the third keeps the sites running meanwhile."""
 STATUS_POLL_SECONDS = 2.0
 PHASE_PERIODS = ("report", "upload")
 UPLOAD_PARAMETER_COUNT = 600_000
@@ -99,7 +102,7 @@ def create_scenario(site_count: int, period: str, phase_seconds: float) -> str:
     up_mbps = 20 * parameter_count / phase_seconds / 1e6  # A plan has about 20 bits a parameter.
     links = f"links = [{{fraction = 1.0, down_mbps = 100, up_mbps = {up_mbps}}}]\n"
     return (
-        f"versions = {1 if period in PHASE_PERIODS else 2}\n"
+        f"versions = {1 if period in PHASE_PERIODS else VERSION_COUNT}\n"
         f"federation = {{sites = {site_count}, sample_size = {site_count // 4}}}\n"
         f"model = {{parameters = {parameter_count}}}\n"
         "timing = {round_seconds = 600, back_to_back = false, "
@@ -114,11 +117,19 @@ async def poll_status(control: ClusterControl, condition: Callable[[ClusterStatu
         await asyncio.sleep(STATUS_POLL_SECONDS)
 
 
+async def open_next_attempt(control: ClusterControl) -> None:
+    await control.client.send_command(
+        ChangeSettings(Settings(back_to_back=True), ("back_to_back",))
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sites", type=int, default=2400)
     parser.add_argument("--seconds", type=float, default=90.0)
-    parser.add_argument("--period", choices=("idle", "round", *PHASE_PERIODS), default="idle")
+    parser.add_argument(
+        "--period", choices=("idle", "attempt", "round", *PHASE_PERIODS), default="idle"
+    )
     arguments = parser.parse_args()
     period, seconds = arguments.period, arguments.seconds
 
@@ -134,10 +145,11 @@ def main() -> None:
         await poll_status(control, lambda status: status.head_version >= 1)
         await asyncio.sleep(SETTLING_SECONDS)
         with measure_rates(control, period):
+            if period == "attempt":
+                await open_next_attempt(control)
             await asyncio.sleep(600 if period == "round" else seconds)
-        await control.client.send_command(
-            ChangeSettings(Settings(back_to_back=True), ("back_to_back",))
-        )
+        await control.train_until(VERSION_COUNT)
+        await open_next_attempt(control)
 
     director._MAX_POLLED_SITES_PER_SECOND = arguments.sites // 4 / MONITORING_SECONDS
     scenario = create_scenario(arguments.sites, period, 2 * SETTLING_SECONDS + seconds)
