@@ -11,9 +11,12 @@ from secagg.protocol.messages import KeysRequest
 from secagg.protocol.vector.encoding import estimate_upload_size
 from secagg.site.network import link
 from secagg.site.trainers.trainer_deadline import TrainerDeadline
-from tests.site.test_link import MODEL_BYTES, SLOW_RATE, STATUS, create_link
+from tests.site.test_link import MODEL_BYTES, SLOW_RATE, create_link
+from tests.site.test_link import STATUS as FIRST_STATUS
 from tests.support.polling import wait_until
 
+STATUS = replace(FIRST_STATUS, queue_seconds=0.0)
+"""The nodes have measured no queue, so a site has only its own assumptions."""
 WINDOW_SECONDS = 570
 FAST_RATE = 125_000_000
 
@@ -35,7 +38,7 @@ def read_training_seconds(scenario, monkeypatch, rate, upload_bytes, probe_secon
         await wait_until(lambda: scenario.training_seconds_left)
 
     monkeypatch.setattr(link.Direction, "_send_probes", set_rate)
-    scenario.status_changes = {"upload_bytes": upload_bytes}
+    scenario.status_changes = {"upload_bytes": upload_bytes, "queue_seconds": 0.0}
     scenario.run_script(script)
     return scenario.training_seconds_left[0]
 
@@ -86,17 +89,15 @@ def test_simultaneous_uploads_fit_the_window(seed):
     assert not any(late_counts[0 if queue_fraction <= 0.5 else 3 :])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="PROM-2: no site knows the nodes' capacity at first"
-)
 @pytest.mark.parametrize(("ingest_rate", "queue_fraction"), [(100e6, 0.7), (5e6, 0.3)])
 def test_first_uploads_fit_the_window_on_slow_nodes(ingest_rate, queue_fraction):
     sample_size = 100
     upload_bytes = int(queue_fraction * WINDOW_SECONDS * ingest_rate / sample_size)
     deadlines = [TrainerDeadline(create_link(FAST_RATE)) for _ in range(sample_size)]
 
-    status = replace(STATUS, upload_bytes=upload_bytes)
-    assert count_late_uploads(deadlines, ingest_rate, status) == 0
+    for queue_seconds in (None, queue_fraction * WINDOW_SECONDS):  # Before and after the first.
+        status = replace(STATUS, upload_bytes=upload_bytes, queue_seconds=queue_seconds)
+        assert count_late_uploads(deadlines, ingest_rate, status) == 0
 
 
 def test_one_outage_shortens_the_training_by_little_and_not_for_good():

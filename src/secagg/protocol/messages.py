@@ -89,6 +89,8 @@ class Status(Message, frozen=True, kw_only=True):
     model_bytes: Count = 0
     upload_bytes: Count = 0
     """The estimated size of an upload at full width."""
+    queue_seconds: Seconds | None = None
+    """How long the nodes last needed for all uploads; None before the first ones of a base."""
     process_ids: ProcessIds = ()
     """Of the processes that have a session under this identity, if there are several."""
     is_duplicated: bool = False

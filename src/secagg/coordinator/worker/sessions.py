@@ -46,7 +46,7 @@ from secagg.transport.websocket import Watchdog
 logger = logging.getLogger(__name__)
 
 _MAX_MISSED_HEARTBEATS = 5
-_NOTICE_SECONDS = 1.0
+_NOTICE_SECONDS = 0.5
 """How long the sites of a degraded node have to close their sessions themselves."""
 _MIN_READ_DELAY_FRACTION = 1 / 8
 """Of the heartbeat interval, for the sessions whose messages no phase awaits."""
@@ -368,6 +368,7 @@ class SessionHub:
             is_node_ready=self._is_ready,
             model_bytes=view.pacing.model_size,
             upload_bytes=view.pacing.upload_size,
+            queue_seconds=state.last_upload.seconds if state.last_upload else None,
             process_ids=conflict.process_ids,
             is_duplicated=conflict.is_duplicated,
             head_receipt=self._receipts.create_receipt(state.head_manifest.version)

@@ -14,7 +14,9 @@ from secagg.protocol.vector.encoding import estimate_upload_size
 from secagg.site.network.link import Link
 
 _ASSUMED_INGEST_RATE = 12_500_000
-"""Bytes a second of all nodes together, until a queue proves longer."""
+"""Bytes a second of all nodes together, unless they have measured a longer queue."""
+_UNMEASURED_INGEST_RATE = _ASSUMED_INGEST_RATE / 10
+"""Before the first uploads nobody knows better. A short first training costs less than a site."""
 _MAX_ASSUMED_QUEUE_FRACTION = 1 / 2
 """Of the upload window. The nodes need about as long again to serve the downloads."""
 _QUEUE_MARGIN = 1.25
@@ -27,6 +29,14 @@ _RESERVE_DECAY = 0.98
 _NARROW_FRACTION = estimate_upload_size(2**20, is_narrow=True) / estimate_upload_size(
     2**20, is_narrow=False
 )
+
+
+def _estimate_queue_seconds(sample_size: int, status: Status, settings: Settings) -> float:
+    total_bytes = sample_size * status.upload_bytes
+    if status.queue_seconds is None:
+        return total_bytes / _UNMEASURED_INGEST_RATE
+    max_assumed_seconds = _MAX_ASSUMED_QUEUE_FRACTION * settings.upload_window_seconds
+    return max(status.queue_seconds, min(total_bytes / _ASSUMED_INGEST_RATE, max_assumed_seconds))
 
 
 class TrainerDeadline:
@@ -50,9 +60,8 @@ class TrainerDeadline:
         `integer_fraction` is the share of the parameters that are integers, and never narrowed.
         """
         link, settings = self._link, Settings(round_seconds=status.round_seconds)
-        assumed_seconds = settings.liveness_timeout_seconds / 2 + min(
-            sample_size * status.upload_bytes / _ASSUMED_INGEST_RATE,
-            _MAX_ASSUMED_QUEUE_FRACTION * settings.upload_window_seconds,
+        assumed_seconds = settings.liveness_timeout_seconds / 2 + _estimate_queue_seconds(
+            sample_size, status, settings
         )
         queue_seconds = max(assumed_seconds, self._queue_reserve_seconds)
         if link.is_upload_rate_pending:  # Only a slow link takes this long for its probes.
