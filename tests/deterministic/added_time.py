@@ -10,6 +10,7 @@ import functools
 import gc
 import itertools
 import math
+import random
 import re
 import statistics
 import sys
@@ -47,6 +48,14 @@ FAULTS = (
 )
 
 
+def kill_site(world, index, seed):
+    """The leader waits 6 s after a reset, so a run and its baseline must end the same way."""
+    site, is_reset = world.sites[index], random.Random(f"{seed} {index}").random() < 0.5
+    for transport in world.network.list_transports(site):
+        (transport.abort if is_reset else transport.close)()
+    site.crash()
+
+
 def measure_intervals(fault, is_leader, replica_count, seed, log_level=None):
     """Return the seconds to versions 2 and 3. Two sites are killed in the first of those rounds."""
     layout = Layout(
@@ -67,7 +76,7 @@ def measure_intervals(fault, is_leader, replica_count, seed, log_level=None):
             world.run_for(layout.round_seconds, lambda phase=phase: world.phase == phase)
             if phase == "upload":
                 for index in dropout_indexes:
-                    world.sites[index].crash()
+                    kill_site(world, index, seed)
                 world.run_for(0.5 * world.generator.random(), lambda: world.phase != "upload")
             if phase == fault_phase and fault is not None:
                 inject_fault(world, fault, select_node(world, is_leader), FOREVER_SECONDS)
