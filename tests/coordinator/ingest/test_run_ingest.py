@@ -3,18 +3,21 @@
 import asyncio
 import contextlib
 import errno
+import os
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
 from secagg.concurrency import Notifier, run_until_first_returns
+from secagg.coordinator.ingest import state
 from secagg.coordinator.ingest.bandwidth import BandwidthBudget
 from secagg.coordinator.ingest.messages import MirrorRange, ReserveUpload, UploadId
 from secagg.coordinator.ingest.owner import IngestOwner
 from secagg.coordinator.ingest.run_ingest import RunIngest
 from secagg.coordinator.ingest.staging import Staging
 from secagg.coordinator.ingest.state import Stage
+from secagg.coordinator.ingest.upload_memory import UploadMemory, create_memory_file
 from secagg.coordinator.link_messages import Hints
 from secagg.coordinator.replication_progress import ReplicationProgress
 from secagg.errors import UnavailableError
@@ -30,7 +33,7 @@ from tests.support.polling import wait_until
 
 
 class Node:
-    def __init__(self, path):
+    def __init__(self, path, memory=None):
         self.rounds = MemoryCoordinator(Membership(5, 3))
         self.rounds.advance_to_phase(Phase.UPLOAD)
         self.uploads, self.path = self.rounds.create_uploads(), path
@@ -51,7 +54,7 @@ class Node:
             config=SimpleNamespace(name="replica-1"),
             follower=self.follower,
             links=Mock(clock=self.follower.clock, longest_liveness_seconds=15.0),
-            staging=Staging(path),
+            staging=Staging(path, memory),
             blobs=self,
             health=SimpleNamespace(report_failure=self.failures.append),
             peers=SimpleNamespace(client=self, list_other_nodes=list),
@@ -251,6 +254,34 @@ def test_mirror_is_never_added_and_lets_its_site_resume(tmp_path):
             assert (await node.reserve_upload(0)).offset == len(data) - 1
 
     asyncio.run(check())
+
+
+@pytest.mark.parametrize("has_slack", [False, True])
+def test_upload_with_slack_gets_the_buffer_that_a_checkpoint_frees(
+    tmp_path, monkeypatch, has_slack
+):
+    monkeypatch.setattr(state, "MIN_QUEUED_BYTES", 0)
+    monkeypatch.setattr(state, "_MIN_FREED_BUFFER_COUNT", 2)
+    node = Node(tmp_path, UploadMemory(descriptor := create_memory_file(4 * 2**20)))
+    run = node.rounds.run.state.digest
+
+    async def check():
+        async with node.start_core():
+            node.ingest._pacer.has_slack = lambda *_: has_slack
+            for slot in range(3):
+                await node.ingest.reserve_upload(
+                    ReserveUpload(0, UploadId(run, slot), 10**6, False)
+                )
+                await node.send_uploads(slot)
+
+            assert [path.stem for path in tmp_path.glob("*/*.part")] == ([] if has_slack else ["2"])
+            await node.commit_slots(0, 1, 2)
+            node.assert_exact_sum([0, 1, 2])
+
+    try:
+        asyncio.run(check())
+    finally:
+        os.close(descriptor)
 
 
 def test_node_that_commits_nothing_reports_a_failure(tmp_path):

@@ -6,7 +6,14 @@ import pytest
 from secagg.coordinator.ingest.staging import StagedRun, Staging
 from secagg.coordinator.ingest.upload_memory import BufferKey, UploadMemory, create_memory_file
 from secagg.transport.errors import ErrorCode, RequestError
-from tests.coordinator.ingest.views import FAST_RATE, MEDIUM_RATE, SIZE, SLOW_RATE, create_state
+from tests.coordinator.ingest.views import (
+    FAST_RATE,
+    MEDIUM_RATE,
+    SIZE,
+    SLOW_RATE,
+    create_state,
+    receive_prefix,
+)
 
 PAGE_BYTES = 2 * 2**20
 CAPACITY = 8 * PAGE_BYTES
@@ -129,3 +136,19 @@ def test_upload_in_memory_leaves_the_disk_budget_to_others():
     state.set_free_size(2 * SIZE)
 
     assert [state.reserve_upload(slot, FAST_RATE, 0.0) for slot in (1, 2)] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("buffer_count", "needs_memory", "is_due"),
+    [(8, True, True), (7, True, False), (8, False, False)],
+)
+def test_full_memory_starts_a_checkpoint_that_frees_enough(buffer_count, needs_memory, is_due):
+    state = create_state()
+    for slot in range(10):
+        receive_prefix(state, slot, FAST_RATE, SIZE)
+        state.get_upload(slot).is_in_memory = slot < buffer_count
+        state.record_verification(state.get_upload(slot), 0.0, is_added=True)
+    if needs_memory:
+        state.request_memory()
+
+    assert (state.get_checkpoint_delay(0.0, should_flush=False, needs_disk=False) == 0) is is_due

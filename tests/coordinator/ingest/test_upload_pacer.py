@@ -35,3 +35,14 @@ def test_idle_node_starts_an_upload_once_the_requests_have_arrived(now, can_star
     pacer.expected_end = 200.0
 
     assert pacer.can_start(SIZE, RATE, SIZE) is can_start
+
+
+@pytest.mark.parametrize(
+    ("now", "expected_end", "has_slack"),
+    [(3, 200, True), (150, 200, False), (3, 90, False), (3, DEADLINE, False)],
+)
+def test_only_a_paced_upload_may_wait_for_a_buffer(now, expected_end, has_slack):
+    pacer = UploadPacer(0.0, DEADLINE, 570.0, lambda: now)
+    pacer.expected_end = expected_end
+
+    assert pacer.has_slack(SIZE, RATE, 6.0) is has_slack

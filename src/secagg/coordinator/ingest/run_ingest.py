@@ -1,6 +1,7 @@
 """Connects the state of one run's uploads to the node's files, queue, sum and mirrors."""
 
 import asyncio
+import functools
 from collections.abc import Callable, Collection
 from typing import NoReturn, TypeVar
 
@@ -27,6 +28,8 @@ from secagg.protocol.rounds.view import RunView
 from secagg.transport.errors import ErrorCode, RequestError
 
 ResultT = TypeVar("ResultT")
+
+_BUFFER_WAIT_HEARTBEATS = 2
 
 
 class RunIngest:
@@ -61,6 +64,7 @@ class RunIngest:
         )
         self._closed_slots: list[int] = []
         self._has_closed_slots = asyncio.Event()
+        self._files_deleted = Notifier()
         self._checks: dict[int, asyncio.Event] = {}
         """By slot, for each upload whose site awaits its verification."""
         self._is_closed = False
@@ -181,6 +185,8 @@ class RunIngest:
         # Each run gets an equal part of the free space, so that together they stay in one budget.
         run_count = len({self.digest, *self._open_runs})
         self.state.set_free_size(await self._access_staging(delete_files) // run_count)
+        if slots:
+            self._files_deleted.notify()
 
     def _is_open(self, slot: int) -> bool:
         return not self._is_closed and self.state.is_open(slot)
@@ -208,19 +214,31 @@ class RunIngest:
         if not self._is_open(slot):
             raise RequestError(ErrorCode.UPLOAD_CLOSED, "the run no longer accepts this upload")
         if upload.stage not in (Stage.COMPLETE, Stage.ADDED):
-            fraction = state.select_memory_fraction(slot, call.rate, self._get_time())
-
-            def create_buffer_or_file() -> int:
-                if fraction:
-                    self._files.create_buffer(slot, upload.size, fraction)
-                return self._files.create_file(slot)
-
-            self._record_file_size(slot, await self._access_staging(create_buffer_or_file))
+            await self._request_buffer(upload, call.rate)
+            size = await self._access_staging(lambda: self._files.create_file(slot))
+            self._record_file_size(slot, size)
         return Reservation(
             offset=min(upload.staged_size, upload.size),
             is_complete=upload.stage in (Stage.COMPLETE, Stage.ADDED),
             may_use_mirror=upload.corruption_count <= 1,
         )
+
+    async def _request_buffer(self, upload: Upload, rate: int) -> None:
+        """While the memory is full, a short upload with slack waits briefly for a checkpoint."""
+        state, slot = self.state, upload.slot
+        if not (fraction := state.select_memory_fraction(slot, rate, self._get_time())):
+            return
+        wait_seconds = _BUFFER_WAIT_HEARTBEATS * self._settings.heartbeat_seconds
+        may_wait = self._pacer.has_slack(upload.size, rate, wait_seconds)
+        stop_at = get_monotonic_time() + wait_seconds * may_wait
+        create_buffer = functools.partial(self._files.create_buffer, slot, upload.size, fraction)
+        while self._is_open(slot) and not await self._access_staging(create_buffer):
+            if fraction < 1 or not state.request_memory():
+                return
+            self.changed.notify()
+            if (seconds_left := stop_at - get_monotonic_time()) <= 0:
+                return
+            await self._files_deleted.wait(seconds_left)
 
     async def _wait_for_admission(self, slot: int, request: TransferRequest) -> None:
         """After NO_SPACE the site tries the other nodes, and returns if they refuse it too."""

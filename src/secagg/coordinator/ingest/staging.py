@@ -90,10 +90,11 @@ class StagedRun:
         except FileNotFoundError:
             return 0
 
-    def create_buffer(self, slot: int, size: int, capacity_fraction: float) -> None:
-        """Do nothing if the upload has a file, or does not fit into that part of the memory."""
-        if not self._get_path(slot).exists():
-            self._memory.assign_buffer(self._get_key(slot), size, capacity_fraction)
+    def create_buffer(self, slot: int, size: int, capacity_fraction: float) -> bool:
+        """Return False if the upload has no file, and that part of the memory is too full."""
+        return self._get_path(slot).exists() or self._memory.assign_buffer(
+            self._get_key(slot), size, capacity_fraction
+        )
 
     def create_file(self, slot: int) -> int:
         """Return the size, which is not 0 if the file exists."""

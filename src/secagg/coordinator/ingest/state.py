@@ -37,6 +37,8 @@ _CHECKPOINT_BYTES_PER_SECOND = 2e6
 _MIN_CHECKPOINT_SECONDS = 0.1
 _LONG_UPLOAD_MEMORY_FRACTION = 0.5
 """Long uploads start first. They leave the rest to short ones, which reuse a buffer more often."""
+_MIN_FREED_BUFFER_COUNT = 8
+"""A checkpoint that frees as many buffers writes a quarter of what their uploads would."""
 
 
 class Stage(Enum):
@@ -85,6 +87,8 @@ class IngestState:
         self._uploads_by_stage: dict[Stage, dict[int, Upload]] = {stage: {} for stage in Stage}
         self._disk_budget = 0.0
         self.is_sum_valid = True
+        self._needs_memory = False
+        """Whether a short upload has found no buffer since the last checkpoint was committed."""
         self.sequence_number = 0
         self.pending_slots: frozenset[int] = frozenset()
         """The new members of checkpoint `sequence_number`, while that may still commit."""
@@ -155,6 +159,12 @@ class IngestState:
             return 0.0
         is_long = get_transfer_seconds(transfer) > RATE_VARIATION * get_stall_seconds(self.run)
         return _LONG_UPLOAD_MEMORY_FRACTION if is_long else 1.0
+
+    def request_memory(self) -> bool:
+        """Advance the next checkpoint, or return False if none would free enough buffers."""
+        buffer_count = sum(upload.is_in_memory for upload in self.uploads.values())
+        self._needs_memory = buffer_count >= _MIN_FREED_BUFFER_COUNT
+        return self._needs_memory
 
     def evict_prefixes(self, waiting_slot: int, rate: int) -> list[int]:
         """Return the idle slots to delete so that `waiting_slot` fits, or none if it cannot."""
@@ -262,6 +272,9 @@ class IngestState:
             return math.inf
         if should_flush or needs_disk:
             return 0.0
+        buffer_count = sum(upload.is_in_memory for upload in added)
+        if self._needs_memory and buffer_count >= _MIN_FREED_BUFFER_COUNT:
+            return 0.0
         return max(0.0, added[0].updated_at + self._checkpoint_seconds - now)
 
     def is_commit_overdue(self, now: float, leaderless_at: float) -> bool:
@@ -284,6 +297,7 @@ class IngestState:
         if self.pending_slots and committed_sequence_number == self.sequence_number:
             committed_slots, self.pending_slots = self.pending_slots, frozenset()
             self._committed_at = now
+            self._needs_memory = False
         for slot in self._uploads_by_stage[Stage.ADDED].keys() - committed_slots:
             if not run.open_slots[slot]:
                 self.is_sum_valid = False

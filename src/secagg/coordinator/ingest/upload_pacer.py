@@ -58,6 +58,11 @@ class UploadPacer:
         required_rate = self._get_required_rate(waiting_size, now)
         return self._reservations.get_rate(now) < required_rate
 
+    def has_slack(self, size: int, rate: int, delay_seconds: float) -> bool:
+        """Whether an upload that starts this much later ends in time even at half of `rate`."""
+        end_time = self._get_time() + delay_seconds + RATE_VARIATION * size / rate
+        return self._get_target_time() > self._started_at and end_time < self.expected_end
+
     def record_start(self, size: int, rate: int, waiting_size: int) -> None:
         """The arguments are those of `can_start`."""
         now = self._get_time()
