@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from secagg.protocol.messages import Withdrawal, WithdrawalReason
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds.state import Phase, RetryState
 from secagg.protocol.rounds.transitions import (
@@ -181,6 +182,32 @@ def test_site_that_a_retry_omits_gets_no_early_plan():
 
     assert record.has_early_plan
     assert get_exclusions(record) == {0: Exclusion.BAD_SHARES}
+
+
+def test_too_few_reports_abort_an_early_retry_after_a_missed_floor():
+    cluster = create_early_cluster()
+    change_state(cluster, retry=RetryState(missed_floor_count=1))
+    cluster.training_seconds = dict.fromkeys(range(3), 10**4)
+
+    assert cluster.run_attempt().abort_reason is AbortReason.TOO_FEW_SURVIVORS
+    assert cluster.view.state.retry.missed_floor_count == 1
+
+
+def test_restart_during_the_limits_phase_does_not_revoke_a_committed_upload():
+    cluster = create_early_cluster(10, 6)
+    cluster.train = scale_changes({5: 10**6})
+    cluster.training_seconds = {LONG_TRAINER: 500, 3: 500}
+    cluster.hung_from = dict.fromkeys([LONG_TRAINER, 3], Phase.SIZE_CONFIRM)
+    run_until(cluster, lambda run: run.state.phase is Phase.LIMITS)
+    del cluster.hung_from[LONG_TRAINER]
+    run = run_until(cluster, lambda run: run.committed[LONG_TRAINER])
+    assert run.state.phase is Phase.LIMITS
+
+    withdrawal = Withdrawal(run.state.digest, WithdrawalReason.RESTARTED)
+    cluster.leader.receive_message(LONG_TRAINER, withdrawal)
+    [record] = cluster.run_round()
+
+    assert sorted(get_exclusions(record)) == [3, 5]
 
 
 def test_upload_without_a_committed_report_is_refused():

@@ -93,12 +93,12 @@ class PhaseCollection:
     def update_view(self, view: RunView, now: float) -> None:
         """Adopt a later state of the same phase."""
         self.view = view
-        if view.state.phase is Phase.REPORT:
-            for position in self.answers.keys() & list_positions(view.reporters):
-                del self.answers[position]
-            self.pending.difference_update(list_positions(view.reporters))
-        if view.state.phase in (Phase.LIMITS, Phase.UPLOAD):
-            self.pending.difference_update(list_positions(view.committed))
+        if view.state.phase in _UPDATE_PHASES:
+            # No later withdrawal can revoke what is committed.
+            flags = view.reporters if view.state.phase is Phase.REPORT else view.committed
+            for position in list_positions(flags):
+                self.answers.pop(position, None)
+                self.pending.discard(position)
         # An extension that has begun outlasts the commit that averts the abort.
         if now < view.attempt.upload_deadline:
             self.common_upload_deadline = self._select_common_upload_deadline()

@@ -48,7 +48,7 @@ def list_late_uploads(run: RunView, exclusions: Mapping[int, Exclusion]) -> list
     return [
         position
         for position, reason in exclusions.items()
-        if run.uploaders[position] and reason in _LATE_UPLOAD_EXCLUSIONS
+        if run.uploaders[position] and run.reporters[position] and reason in _LATE_UPLOAD_EXCLUSIONS
     ]
 
 
