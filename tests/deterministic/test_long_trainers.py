@@ -12,6 +12,7 @@ import pytest
 
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.operations import AbortReason
+from secagg.protocol.rounds.report_timing import ReportTiming
 from secagg.protocol.wire import decode
 from tests.deterministic.checker import parse_bitmap
 from tests.deterministic.federation import Layout
@@ -104,6 +105,15 @@ def test_deferred_uploads_do_not_wait_for_a_hung_trainer_again():
     assert world.checker.attempts[1].phase_seconds["report"] < 2
 
 
+def test_trainer_that_always_hangs_beside_a_very_slow_link_costs_only_the_first_attempt():
+    with open_mixed_world({LONG_TRAINER: 10**4}) as world:
+        world.checker.faulty_sites = {LONG_TRAINER}
+        world.sites[SLOW_SITE].uplink.bytes_per_second = 0.6 * SLOW_RATE
+        world.wait_for_version(4, 400)
+
+    assert [reason for reason, _ in list_outcomes(world)][1:] == [None] * 4
+
+
 def test_trainers_deadline_follows_its_own_link_once_a_forecast_exists():
     durations = []
 
@@ -116,6 +126,32 @@ def test_trainers_deadline_follows_its_own_link_once_a_forecast_exists():
 
     assert list_outcomes(world)[-2:] == [(None, True)] * 2
     assert min(durations[1:]) > LONG_SECONDS
+
+
+@pytest.mark.parametrize(("upload_seconds", "is_early"), [(30, True), (42, False)])
+def test_early_plan_never_takes_the_time_of_a_link_that_barely_fits(
+    monkeypatch, upload_seconds, is_early
+):
+    monkeypatch.setattr(ReportTiming, "is_early_plan_faster", lambda *_: True)
+    with open_mixed_world({SLOW_SITE: 4, LONG_TRAINER: 5}) as world:
+        narrow_size = 20 * LAYOUT.parameter_count / 8
+        world.sites[SLOW_SITE].uplink.bytes_per_second = narrow_size / upload_seconds
+        world.wait_for_version(2, 200)
+
+    assert list_outcomes(world) == [(None, False), (None, is_early)]
+
+
+def test_wait_for_a_slow_site_that_never_reports_delays_no_other_upload_twice():
+    with open_mixed_world(
+        {SLOW_SITE: 10**4}, site_count=6, sample_size=6, min_survivors=4
+    ) as world:
+        world.checker.faulty_sites = {SLOW_SITE}
+        world.sites[1].uplink.bytes_per_second = 3 * SLOW_RATE
+        world.wait_for_version(2, 300)
+
+    record = world.checker.attempts[-1]
+    assert record.has_early_plan
+    assert record.phase_seconds["upload"] < 1
 
 
 def test_changed_scale_costs_one_attempt_and_no_site():

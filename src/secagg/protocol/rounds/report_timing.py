@@ -5,7 +5,7 @@ after its own site's report, but has more bits. Sites are identified by position
 """
 
 import dataclasses
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from secagg.protocol.messages import Report
 from secagg.protocol.rounds.pacing import (
@@ -25,6 +25,8 @@ _UPLOAD_RESERVE_FACTOR = 1.25
 """Of an upload's duration: with this much time, it is safe."""
 _RATE_MARGIN = 1.1
 """With less than this, an upload counts as late, because a link's rate varies."""
+_TRAINING_FRACTION = 1 / 10
+"""Of the upload window: the training time that is assumed for a site on a slow link."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -51,6 +53,21 @@ class ReportTiming:
         last_upload = self.view.state.last_upload
         return last_upload.seconds if last_upload else 0.0
 
+    @property
+    def _early_size_factor(self) -> float:
+        forecast = self.view.state.forecast
+        headroom_bits = forecast.headroom_bits if forecast else _DEFAULT_HEADROOM_BITS
+        return 1 + headroom_bits / _MEASURED_PLAN_BITS
+
+    @property
+    def _expected_report_time(self) -> float:
+        """When the last report over a link that is not slow comes, if the last round repeats."""
+        return self.run.attempt.opened_at + self.view.state.last_report_seconds
+
+    @property
+    def _is_last_round_predictive(self) -> bool:
+        return self.now < self._expected_report_time + self.view.pacing.small_sum_seconds
+
     def get_site_deadline(self, position: int) -> float:
         """Return until when the site's own link lets it report."""
         run, attempt = self.run, self.run.attempt
@@ -71,11 +88,10 @@ class ReportTiming:
         The awaited sites are expected to train as long as the last round's longest trainer. Once
         they exceed that, the wait so far is compared with the cost of more bits instead.
         """
-        expected_at = self.run.attempt.opened_at + self.view.state.last_report_seconds
-        if self.now < expected_at + self.view.pacing.small_sum_seconds:
+        if self._is_last_round_predictive:
             report_times = dict.fromkeys(report_times, self.now)
         return report_times | {
-            item: max(self._get_download_end(item), expected_at) for item in awaited
+            item: max(self._get_download_end(item), self._expected_report_time) for item in awaited
         }
 
     def measure_report_seconds(self, report_times: dict[int, float]) -> float:
@@ -93,30 +109,41 @@ class ReportTiming:
         return self.now + get_transfer_seconds((download_size, report.download_rate))
 
     def is_early_plan_faster(self, report_times: dict[int, float]) -> bool:
-        """Whether a plan before the first of these reports would end the uploads clearly sooner."""
+        """Whether a plan before the first of these reports would end the uploads clearly sooner.
+
+        The wait until now counts too, even if it was for a site that has never reported.
+        """
         if not report_times:
             return False
-        forecast = self.view.state.forecast
-        headroom_bits = forecast.headroom_bits if forecast else _DEFAULT_HEADROOM_BITS
-        size_factor = 1 + headroom_bits / _MEASURED_PLAN_BITS
+        size_factor = self._early_size_factor
         uploads = [
             (reported_at, self._estimate_upload_seconds(self._get_report(position)))
             for position, reported_at in report_times.items()
         ]
         uploads.append((min(report_times.values()), self._queue_seconds))
-        early_end = max(start + size_factor * seconds for start, seconds in uploads)
-        measured_end = max(report_times.values()) + max(seconds for _, seconds in uploads)
-        return measured_end - early_end > self.view.pacing.small_sum_seconds
+        early_end = max(self.now, *(start + size_factor * seconds for start, seconds in uploads))
+        measured_end = max(self.now, *report_times.values()) + max(
+            seconds for _, seconds in uploads
+        )
+        # Any gain counts if the measured plan would need a second attempt.
+        is_late = measured_end > self.run.attempt.upload_deadline
+        return measured_end - early_end > (0.0 if is_late else self.view.pacing.small_sum_seconds)
 
-    def is_measured_plan_overdue(self, reporters: Iterable[int]) -> bool:
-        """Whether any further wait would cut into the reserve of these sites' uploads."""
-        attempt = self.run.attempt
+    def is_plan_overdue(self, reporters: Iterable[int], awaited: Iterable[int]) -> bool:
+        """Whether a further wait would leave the reporters too little time under either plan."""
+        attempt, pacing = self.run.attempt, self.view.expected_pacing
+        # Before the report deadline, only a trainer that takes unusually long is a cause.
+        if self.now < attempt.report_deadline and (
+            self._is_last_round_predictive
+            or all(pacing.is_slow_link(self._get_report(item)) for item in awaited)
+        ):
+            return False
         durations = (self._estimate_upload_seconds(self._get_report(item)) for item in reporters)
         upload_seconds = max(self._queue_seconds, *durations, 0.0)
-        reserve_seconds = (
-            self.view.pacing.small_sum_seconds + _UPLOAD_RESERVE_FACTOR * upload_seconds
+        factor = max(_UPLOAD_RESERVE_FACTOR, _RATE_MARGIN * self._early_size_factor)
+        return (
+            self.now + pacing.small_sum_seconds + factor * upload_seconds >= attempt.upload_deadline
         )
-        return self.now >= max(attempt.report_deadline, attempt.upload_deadline - reserve_seconds)
 
     def list_timely_sites(self, report_times: dict[int, float]) -> list[int]:
         """Return the sites that had ample time for their uploads when they reported."""
@@ -135,6 +162,28 @@ class ReportTiming:
         )
         seconds = max(map(get_transfer_seconds, uploads), default=0.0)
         return self._ends_in_time(seconds, self.run.attempt.upload_deadline)
+
+    def needs_measured_plan(
+        self, reporters: Iterable[int], awaited: Collection[int], upload_format: UploadFormat
+    ) -> bool:
+        """Whether the bits of an early plan would cost a site that a measured plan can count."""
+        attempt, last_seconds = self.run.attempt, self.view.state.last_report_seconds
+        download_ends = {position: self._get_download_end(position) for position in awaited}
+        plan_at = max(self.now, self._expected_report_time, *download_ends.values())
+        training_seconds = min(last_seconds, _TRAINING_FRACTION * self.view.pacing.window_seconds)
+        starts = dict.fromkeys(reporters, self.now) | {
+            position: end + training_seconds for position, end in download_ends.items()
+        }
+
+        def is_lost(position: int) -> bool:
+            report = self._get_report(position)
+            upload = (upload_format.get_upload_size(position), report.upload_rate)
+            early_end = starts[position] + _RATE_MARGIN * get_transfer_seconds(upload)
+            measured_end = plan_at + self._estimate_upload_seconds(report)
+            is_slow = self.view.expected_pacing.is_slow_link(report)
+            return is_slow and measured_end <= attempt.upload_deadline < early_end
+
+        return any(map(is_lost, starts))
 
     def list_late_uploads(self, positions: Iterable[int], deadline: float) -> list[int]:
         """Return the sites whose uploads would miss `deadline` if a plan were measured now."""

@@ -123,13 +123,15 @@ class ReportPlanner(PhasePlanner):
         awaited = list(self.collection.iterate_awaited(now))
         if not awaited or not (
             view.state.prefers_early_plan
-            or timing.is_measured_plan_overdue(self.collection.answers)
+            or timing.is_plan_overdue(self.collection.answers, awaited)
             or timing.is_early_plan_faster(timing.predict_start_times(self._report_times, awaited))
         ):
             return None
         plan = plan_early_uploads(view, run, self._presence, forecast)
         upload_format = UploadFormat(run.context, plan, run.base_model)
         if not timing.can_upload_early(self._list_timely_sites(timing), upload_format):
+            return None
+        if timing.needs_measured_plan(self.collection.answers, awaited, upload_format):
             return None
         return transitions.commit_early_plan(view.state, run, plan, forecast.sizes.limits)
 
@@ -193,10 +195,12 @@ class ReportPlanner(PhasePlanner):
         state = timing.view.state
         if state.abort_count or not self._has_seen_all_reports:
             return state
+        # A trainer that has hung may do so again, and then delays the last report likewise.
+        timed_out = dict.fromkeys(self.collection.iterate_awaited(timing.now), timing.now)
         return replace(
             state,
             prefers_early_plan=timing.is_early_plan_faster(self._report_times),
-            last_report_seconds=timing.measure_report_seconds(self._report_times),
+            last_report_seconds=timing.measure_report_seconds(self._report_times | timed_out),
         )
 
     def _list_delayed_uploads(self, timing: ReportTiming, left_out: Collection[int]) -> list[int]:
