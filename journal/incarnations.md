@@ -33,9 +33,10 @@ number is an **incarnation**, as in Oracle's point-in-time recovery.
   for attempts, so all stored data is incarnation 0 and needs no migration.
 - If the authority was restored too, it can sign a number a second time. A site refuses a second nonce for one number, and
   reports the signed document. One report suffices, and none can be forged. `status` then asks for another `sync`.
-- **A dishonest coordinator gains nothing.** The guard still requires (policy serial, attempt) to increase, and only the authority raises
+- **A dishonest coordinator gains nothing over 0.3.0.** The guard still requires (policy serial, attempt) to increase, and only the authority raises
   the serial. An attempt number must now also lie within the policy's incarnation. A false recovery makes the authority
-  count up by one, instead of to any value.
+  count up by one, instead of to any value. One limit remains, as a reviewing model showed: if the authority was restored, the
+  coordinator can hide the sites' reports, and a lost roster then outranks a new one. 0.3.0's leader could name a low serial likewise.
 - Epochs and sequence numbers cannot wait for the authority. They move to the range of the ledger's count of recoveries,
   which orders all histories that the command knew. For the others, a process follows the nonce of a majority of the replicas.
   It exits when the nonce changes, which replaces the cache key.
