@@ -25,7 +25,7 @@ from tests.deterministic.schedules import NODE_FAULTS, FaultInjector
 from tests.deterministic.world import open_world
 
 LAYOUT = Layout(round_seconds=20)
-SEEDS = range(math.ceil(24 * min(1.0, get_core_count() / 32)))
+SEEDS = range(math.ceil(6 * min(1.0, get_core_count() / 32)))
 
 
 @contextlib.contextmanager

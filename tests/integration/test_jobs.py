@@ -10,6 +10,7 @@ from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.rounds.state import get_version_key
 from tests.integration.base_case import MEAN_OF_ALL, SITE_D
 from tests.integration.test_corrupt_state import recover, wait_for_whole_ledgers
+from tests.integration.test_status_records import copy_directory
 from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.ledger_files import destroy_files, find_entry_paths
 from tests.support.replica_group import wait_until
@@ -148,6 +149,39 @@ def test_one_jobs_versions_are_discarded_only_on_request(create_deployment, tmp_
     assert "choose another name" in create_job(deployment, expected_exit_code=1).stderr
     create_job(deployment, "third")
     assert list_head_versions(deployment) == {DEFAULT_JOB: 1, "third": 0}
+
+
+def test_incarnation_that_only_a_further_job_has_used_is_passed(create_deployment, tmp_path):
+    deployment = create_deployment()
+    cluster, path = deployment.cluster, deployment.path
+    [node] = cluster.nodes.values()
+    create_job(deployment)
+    stop_cluster(deployment)
+    directories = {"disk": node.data_directory, "authority": path / "authority"}
+    for name, directory in directories.items():
+        copy_directory(directory, tmp_path / name)
+
+    def recover_and_start(trainer):
+        recover(node)
+        cluster.start_all_nodes()
+        run_command("authority", "sync", path, "--timeout", 90)
+        for site_id in deployment.site_ids:
+            deployment.start_site_process(site_id, f"--job={JOB}={TRAINERS}:{trainer}")
+
+    recover_and_start("block")
+    resume_job(deployment, JOB, 1)
+    wait_until(lambda: "is blocked" in (path / f"{SITE_D}.log").read_text(), "the trainer blocks")
+    deployment.stop_sites(*deployment.site_ids)
+    stop_cluster(deployment)
+    for name, directory in directories.items():
+        copy_directory(tmp_path / name, directory)
+    recover_and_start("train")
+    wait_until(lambda: get_status(deployment, JOB).reported_incarnation, "a site reports")
+    assert not deployment.get_status().reported_incarnation
+
+    run_command("authority", "sync", path)
+
+    train_jobs(deployment, {JOB: 1})
 
 
 def test_blocked_trainer_and_revoked_site_concern_the_right_jobs(create_deployment):

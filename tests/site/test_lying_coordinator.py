@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.protocol.manifest import Evidence
+from secagg.protocol.membership import sign_document
 from secagg.protocol.messages import (
     ConfirmRequest,
     KeysAnswer,
@@ -73,6 +74,22 @@ def test_invalid_descriptor_is_refused(scenario, changes, expected_log):
     request = scenario.create_keys_request(**changes)
 
     scenario.run_script(lambda: scenario.assert_refused(request, expected_log))
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_later_roster_of_another_job_excludes_only_its_revoked_keys(scenario, is_revoked):
+    membership = scenario.membership
+    *sites, last_site = membership.roster.sites
+    sites.append(replace(last_site, is_revoked=is_revoked))
+    roster = replace(membership.roster, serial=5, sites=tuple(sites))
+    (path := scenario.data_directory / "jobs/other").mkdir(parents=True)
+    (path / "roster.bin").write_bytes(sign_document(membership.signing_key, roster))
+
+    if is_revoked:
+        request = scenario.create_keys_request()
+        scenario.run_script(lambda: scenario.assert_refused(request, "has revoked"))
+    else:
+        scenario.run_script(scenario.close_keys)
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,7 @@ from secagg.site.network.credentials import CredentialUpdater
 from secagg.site.network.link import Link, LinkState
 from secagg.site.observer import SiteObserver
 from secagg.site.rounds.guard import Guard
+from secagg.site.rounds.revoked_keys import ROSTER_FILE_NAME
 from secagg.site.rounds.runs import RunHandler
 from secagg.site.trainers.training_time import TrainingTime
 from secagg.site.trainers.update_source import UpdateSource
@@ -79,7 +80,7 @@ class JobAgent:
         self._connection = connection
         self._versions = VersionTracker(
             directory.config,
-            job_directory / "roster.bin",
+            job_directory / ROSTER_FILE_NAME,
             connection,
             guard,
             shared.verification_cache,

@@ -4,6 +4,7 @@ Each job has its own policy with its own serial numbers. As for the default job,
 in the authority's record before it is sent, so no serial number is signed twice.
 """
 
+import contextlib
 import dataclasses
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -33,6 +34,7 @@ from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.model_files import load_model
 from secagg.model_parts import split_model
 from secagg.protocol.differencing import require_disclosure_acceptance
+from secagg.protocol.incarnation import verify_incarnation
 from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 from secagg.protocol.manifest import create_genesis_manifest
 from secagg.protocol.membership import Policy, sign_document, verify_policy
@@ -202,6 +204,19 @@ async def commit_job_decision(
             decision = decide(authority, state.select_job(job))
             await _install_policy(client, authority.path, state.merge_job(decision.state), status)
     return decision
+
+
+async def merge_reported_incarnations(
+    client: ClusterClient, status: ClusterStatus
+) -> ClusterStatus:
+    """A site reports a lost incarnation only to the jobs in which it has used that one."""
+    documents = [status.reported_incarnation]
+    for job in status.job_names[1:] if status.recovery_nonce else ():
+        with contextlib.suppress(SecaggError):  # `synchronize_jobs` reports it.
+            documents.append((await client.select_job(job).get_status()).reported_incarnation)
+    authority_key = client.directory.config.authority_key
+    highest = max(documents, key=lambda item: verify_incarnation(authority_key, item).number)
+    return replace(status, reported_incarnation=highest)
 
 
 async def synchronize_jobs(

@@ -33,7 +33,7 @@ from secagg.administration.authority.record import (
 )
 from secagg.administration.authority.renewals import merge_renewals
 from secagg.administration.control.earlier_site_keys import adopt_earlier_site_keys
-from secagg.administration.control.jobs import synchronize_jobs
+from secagg.administration.control.jobs import merge_reported_incarnations, synchronize_jobs
 from secagg.administration.control.running_majority import describe_deferral, list_deferred_replicas
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
@@ -205,6 +205,7 @@ async def _adopt_later_documents(
     state = adopt_revocations(state, status.signed_revocations)
     state = await _adopt_membership(client, status, state, notes)
     state = await adopt_earlier_site_keys(client, state)
+    status = await merge_reported_incarnations(client, status)
     if needs_new_incarnation(state, status):
         if status.roster_digest != compute_digest(state.signed_roster):
             # Restored versions can name this digest, which a new serial number would change.

@@ -62,6 +62,9 @@ class VersionTracker:
         self._observer.on_transferred(downloaded_bytes=len(body))
         return body
 
+    def parse_roster(self, signed_roster: bytes) -> Roster:
+        return self._cache.parse_roster(self._config.authority_key, signed_roster)
+
     async def get_roster(self, digest: bytes) -> Roster:
         async with self._roster_lock:
             if digest not in self._rosters:
@@ -75,7 +78,7 @@ class VersionTracker:
                     body = await self._fetch_body(f"/v1/rosters/{digest.hex()}", **params)
                     data = decode_roster_delta(stored_data, body)
                     verify_digest(data, digest, "roster")
-                roster = self._cache.parse_roster(self._config.authority_key, data)
+                roster = self.parse_roster(data)
                 if not is_cached and roster.serial >= self._guard.state.roster_serial:
                     await self._replace_stored_roster(stored_data, data, roster)
                 self._rosters = {**dict(list(self._rosters.items())[-1:]), digest: roster}
@@ -85,7 +88,7 @@ class VersionTracker:
         """The guard's sets have the indexes of the stored roster. If that is lost, they stay."""
         previous = None
         with contextlib.suppress(ProtocolError):
-            previous = self._cache.parse_roster(self._config.authority_key, stored_data)
+            previous = self.parse_roster(stored_data)
         if previous is not None:
             if previous.serial > roster.serial:
                 return

@@ -40,6 +40,7 @@ from secagg.site.rounds.audit import AuditLog
 from secagg.site.rounds.committee import CommitteeDuty
 from secagg.site.rounds.contribution import Contribution, ContributionRequest, SiteServices
 from secagg.site.rounds.guard import Guard
+from secagg.site.rounds.revoked_keys import reject_revoked_keys
 from secagg.site.trainers.update_source import UpdateSource
 
 logger = logging.getLogger(__name__)
@@ -76,6 +77,7 @@ class RunHandler:
         observer: SiteObserver,
         executor: Executor | None,
     ) -> None:
+        self._directory = directory
         self._executor = executor
         self._config, self._identity_key = directory.config, load_identity_key(directory)
         self._audit_log = AuditLog(directory.get_job_directory(connection.job) / "audit.jsonl")
@@ -238,6 +240,9 @@ class RunHandler:
         manifests = await run_until_first_returns(
             self._versions.verify_version(descriptor.base_version, descriptor.base_digest),
             self._raise_when_outdated(request),
+        )
+        reject_revoked_keys(
+            self._directory, self._connection.job, context, self._versions.parse_roster
         )
         await self._guard.join_run(context, request.signed_incarnation)
         if self.genesis_digest != policy.genesis_digest:
