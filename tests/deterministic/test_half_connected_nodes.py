@@ -7,6 +7,7 @@ import pytest
 
 from secagg.coordinator.health_reporter import HealthReporter
 from secagg.coordinator.probes import PathProbe
+from secagg.protocol.health import Judge
 from tests.deterministic.environment import get_process_loop
 from tests.deterministic.federation import Layout
 from tests.deterministic.network import Network, Transport
@@ -118,6 +119,26 @@ def test_node_that_reaches_only_the_leader_loses_its_sites():
             world.network.block_path(node, other, 600)
 
         assert world.run_for(10, lambda: node not in world.nodes_by_site.values())
+        check_complete_rounds(world)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_leader_that_hears_neither_its_successor_nor_the_store_releases_its_sites(
+    monkeypatch, seed
+):
+    """Its link to the third replica returns just after the takeover, and no verdict arrives."""
+    monkeypatch.setattr(Judge, "update", lambda *arguments: None)
+    layout = dataclasses.replace(LAYOUT, min_survivors=5, round_seconds=600)
+    with open_world(seed, layout) as world:
+        wait_for_phase(world, "keys")
+        leader, followers, has_quorum = world.leader, list_followers(world), world.store.has_quorum
+        world.store.has_quorum = lambda node: node is not leader and has_quorum(node)
+        for machine in (*followers, *world.sites):
+            world.network.block_path(leader, machine, 3.5)
+        assert world.run_for(10, lambda: world.leader is not leader)
+        world.network.block_path(leader, world.leader, 600)
+
+        assert world.run_for(12, lambda: leader not in world.nodes_by_site.values())
         check_complete_rounds(world)
 
 

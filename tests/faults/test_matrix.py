@@ -43,10 +43,6 @@ def select_cases():
 def test_fault_breaks_no_promise(tmp_path, case):
     failures, _ = run_case(case, tmp_path)
 
-    if case.name == "degraded_3-throttle-leader-keys" and re.fullmatch(
-        r"attempt 2 has cut_off_count=(\d), .*'not_connected': \1\b.*", "\n".join(failures)
-    ):
-        pytest.xfail("PROM-88: sites of a throttled leader can miss the keys phase")
     assert failures == []
 
 

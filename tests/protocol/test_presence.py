@@ -281,3 +281,13 @@ def test_late_loss_of_a_replaced_session_starts_no_failover(departure, expected_
     presence.disconnect_link("link", 3.0)
 
     assert_lease_expires_at(presence, expected_time)
+
+
+@pytest.mark.parametrize(("age_seconds", "expected_seconds"), [(21.0, 1.0), (300.0, 15.0)])
+def test_takeover_does_not_count_toward_the_age_of_the_attempt(age_seconds, expected_seconds):
+    presence = Presence(create_state(Phase.UPLOAD, attempt_count=1), 10.0)
+    presence.connect_site("link", SITE, 11.0)
+    presence.disconnect_site("link", SITE, Departure.CLOSED, age_seconds)
+
+    assert presence.is_awaited(SITE, age_seconds + expected_seconds - 0.01)
+    assert not presence.is_awaited(SITE, age_seconds + expected_seconds + 0.01)

@@ -166,6 +166,11 @@ class ReplicaLinks:
         return get_tick_seconds(self.settings)
 
     @property
+    def newest_epoch(self) -> int:
+        """Of any leader that this process or a linked replica hears."""
+        return max(self.epoch, *self._followed_epochs.values(), 0)
+
+    @property
     def reaches_majority(self) -> bool:
         """Whether this process has live links to a majority of replicas, its own included."""
         replica_count = len(self._followed_epochs) + self._peers.config.is_replica
@@ -325,6 +330,8 @@ class ReplicaLinks:
             self._drop_silent_links(update.silent_names)
         if link.replica.name != self._peers.config.name:
             self._followed_epochs[link.replica.name] = update.followed_epoch
+            if update.followed_epoch > self.epoch:
+                self.changed.notify()
         if update.verdicts is not None:
             self._set_verdicts(link.replica.name, update.verdicts)
         if update.states and self._is_state_source(link, update):

@@ -327,9 +327,10 @@ class Leadership:
                     raise
 
     async def _raise_on_later_epoch(self, epoch: int) -> None:
+        """A deposed leader that did not step down would keep its sites from the new one."""
         links = self._links
-        await links.changed.wait_until(lambda: links.epoch > epoch)
-        raise SupersededError(f"another replica leads in epoch {links.epoch}")
+        await links.changed.wait_until(lambda: links.newest_epoch > epoch)
+        raise SupersededError(f"another replica leads in epoch {links.newest_epoch}")
 
     async def _watch_quorum(self) -> None:
         """Step down when cut off or superseded, so that sites move to the real leader."""

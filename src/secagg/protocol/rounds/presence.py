@@ -252,7 +252,10 @@ class Presence:
             min_seconds = (
                 _RESTART_SECONDS if attempt.run.phase is Phase.KEYS else _RECONNECT_SECONDS
             )
-        return min(max_seconds, max(min_seconds, _LEASE_AGE_FRACTION * (now - attempt.opened_at)))
+        age_seconds = now - attempt.opened_at
+        if self._all_suspended_at > attempt.opened_at:
+            age_seconds -= self._failover_seconds  # A takeover does not make a short round long.
+        return min(max_seconds, max(min_seconds, _LEASE_AGE_FRACTION * age_seconds))
 
     def disconnect_link(self, link: str, now: float) -> None:
         self.suspend_link(link, now)
