@@ -128,8 +128,7 @@ class Follower:
             return
 
         async def load_view() -> None:
-            with self.links.health.track_work("it cannot load the blobs of the cluster state"):
-                self.links.set_view(await self._blobs.load_view(state, self.view))
+            self.links.set_view(await self._blobs.load_view(state, self.view))
 
         try:
             # A request for a pruned blob could wait for a dead replica longer than an attempt.

@@ -1,15 +1,14 @@
 """One process's measurements, which its links carry to the judge on every replica."""
 
-import contextlib
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from typing import Any
 
 from msgspec.structs import replace
 
 from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.path_latencies import PathLatencies
-from secagg.protocol.health import COMMIT_TIMEOUT_SECONDS, HealthReport
+from secagg.protocol.health import HealthReport
 from secagg.transport.traffic import client_traffic, server_traffic
 
 
@@ -22,7 +21,6 @@ class HealthReporter:
         self.suspected_names: Collection[str] = ()
         """The nodes that this replica's judge suspects, or counts as lost."""
         self._is_idle = False
-        self._started_at_by_cause: dict[str, float] = {}
         self._failed_at = self._sampled_at = get_monotonic_time()
         self._totals = self._read_totals()
         self._body_bytes = server_traffic.count_body_bytes()
@@ -31,15 +29,6 @@ class HealthReporter:
         """Repeat the call while the failure lasts. Each one counts for one probe interval."""
         self._failed_at = get_monotonic_time()
         self.set_measurements(failure=cause)
-
-    @contextlib.contextmanager
-    def track_work(self, cause: str) -> Iterator[None]:
-        """Report `cause` as a failure while the block outlasts `COMMIT_TIMEOUT_SECONDS`."""
-        self._started_at_by_cause[cause] = get_monotonic_time()
-        try:
-            yield
-        finally:
-            self._started_at_by_cause.pop(cause, None)
 
     def set_measurements(self, **values: Any) -> None:
         self.report = replace(self.report, **values)
@@ -63,9 +52,6 @@ class HealthReporter:
 
     def refresh_report(self, interval_seconds: float) -> HealthReport:
         now = get_monotonic_time()
-        for cause, started_at in self._started_at_by_cause.items():
-            if now > started_at + COMMIT_TIMEOUT_SECONDS:
-                self.report_failure(cause)
         if self.report.failure and now - self._failed_at > 1.5 * interval_seconds:
             self.set_measurements(failure="")
         seconds = now - self._sampled_at

@@ -50,7 +50,7 @@ class ProbeSchedule:
                 idle_seconds = get_idle_seconds(state, links.clock.get_time())
                 bursts.append((idle_seconds - burst_seconds, idle_seconds + burst_seconds))
             self.is_attempt_open = any(state.attempt for state in links.states.values())
-            is_active = now < burst_ends_at or links.degradation is not None
+            is_active = self.is_attempt_open or any(start <= 0 < end for start, end in bursts)
             self._set_interval(workload.interval_seconds if is_active else None)
             delays = [delay for burst in bursts for delay in burst if 0 < delay < math.inf]
             await links.changed.wait(min(delays) + _TIMER_MARGIN_SECONDS if delays else None)

@@ -1,15 +1,16 @@
 """Which nodes are degraded, from the work that they complete. No verdict affects safety.
 
-A node is suspected when work that it must commit is overdue, and only then do probes run. They
-decide when it returns. Every replica
+A node's slowness at a task is the time that it takes, divided by the time that a round allows.
+A node is suspected while that exceeds 1 and is several times that of a majority of the replicas,
+so an overload of the whole cluster suspects nobody. A lasting suspicion is a verdict. Every replica
 judges all nodes, and a node is degraded once a majority of the replicas agrees.
 """
 
 import math
 import statistics
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
 from secagg.protocol.settings import Settings
@@ -22,7 +23,9 @@ CPU_STEP_SECONDS = PROBE_SECONDS / 50
 """The time that a round allows for one step of the CPU probe, which needs about 1 ms."""
 MIN_PROBE_BYTES = 16 * 1024
 """Several packets, like a state record."""
-COMMIT_TIMEOUT_SECONDS = 5.0
+_MIN_PEER_RATIO = 4.0
+_MIN_BUSY_DISK_RATE = 20e6
+"""Bytes a second. Fewer bytes explain no slow fsync, however small that share is."""
 _CONFIRMATION_INTERVALS = 2.5
 """Of the probe interval, so that three consecutive probes must agree."""
 _MAX_CONFIRMATION_FRACTION = 1 / 8
@@ -130,16 +133,173 @@ class Workload:
         )
 
 
-def _passes_probes(
-    name: str, samples: Mapping[str, NodeSample], replica_names: Collection[str], workload: Workload
-) -> bool:
-    core = samples[name].core or HealthReport()
-    rate = statistics.median_low(core.probe_rates.get(peer, math.inf) for peer in replica_names)
-    return (
-        rate >= workload.flow_rate
-        and max(core.disk_seconds, core.store_seconds) <= PROBE_SECONDS
-        and core.step_seconds <= CPU_STEP_SECONDS
+def _divide(required: float, actual: float) -> float:
+    return required / actual if actual > 0 else math.inf
+
+
+@dataclass(frozen=True)
+class _Task:
+    slowness: float
+    """As measured. This is what other nodes are compared with."""
+    load_limit: float
+    """What remains of any slowness, given the work that the node completes meanwhile."""
+    description: str
+
+
+def _get_majority_rate(rates: Mapping[str, float], replica_names: Collection[str]) -> float:
+    """A replica that is not in `rates`, such as the node itself, counts as fast."""
+    return statistics.median_low(rates.get(name, math.inf) for name in replica_names)
+
+
+def _measure_tasks(
+    name: str,
+    samples: Mapping[str, NodeSample],
+    replica_names: Collection[str],
+    workload: Workload,
+    busy_rate: float,
+) -> list[tuple[str, _Task]]:
+    """Return each task with its resource, the most specific cause first.
+
+    A direction counts by its fastest majority of the replicas, so a slow node or one broken path
+    implicates no other.
+    """
+    sample, core = samples[name], samples[name].core or HealthReport()
+    failure = next((report.failure for report in sample.reports if report.failure), "")
+    outbound_rates = {
+        peer_name: item.core.probe_rates.get(name, math.inf) if item.core else 0.0
+        for peer_name, item in samples.items()
+    }
+    outbound_rate = _get_majority_rate(outbound_rates, replica_names)
+    inbound_rate = _get_majority_rate(core.probe_rates, replica_names)
+    # Saturation in either direction can fail any probe, so total throughput decides.
+    disk_limit = _divide(max(busy_rate, _MIN_BUSY_DISK_RATE), sample.total_rate)
+    # The node's own work shows how much CPU time it gets, of which a step can use one core.
+    core_count = min(1.0, sum(report.cpu_load for report in sample.reports))
+
+    def create_path_task(verb: str, rate: float) -> _Task:
+        return _Task(
+            _divide(workload.flow_rate, rate),
+            _divide(busy_rate, sample.total_rate),
+            f"it {verb} other nodes at {rate * 8e-6:.3g} Mbps, "
+            f"expected at least {workload.flow_rate * 8e-6:.3g}",
+        )
+
+    cpu_task = _Task(
+        core.step_seconds / CPU_STEP_SECONDS,
+        _divide(core.step_cpu_seconds / CPU_STEP_SECONDS, core_count),
+        f"its CPU needs {1000 * core.step_seconds:.0f} ms for a probe step, "
+        f"expected at most {1000 * CPU_STEP_SECONDS:.0f}",
     )
+    replication_task = _Task(
+        math.inf if core.is_replication_stalled else 0.0,
+        math.inf,
+        "it cannot store blobs on a majority of the replicas",
+    )
+    disk_description = f"an fsync takes {core.disk_seconds:.1f} s or more"
+    store_description = f"its etcd member answers no read within {PROBE_SECONDS:g} s"
+    return [
+        ("failure", _Task(math.inf if failure else 0.0, disk_limit, failure)),
+        ("cpu", cpu_task),
+        ("disk", _Task(core.disk_seconds / PROBE_SECONDS, disk_limit, disk_description)),
+        # One resource for both directions: a node receives slowly while its peers send slowly.
+        ("network", create_path_task("sends to", outbound_rate)),
+        ("network", create_path_task("receives from", inbound_rate)),
+        ("store", _Task(core.store_seconds / PROBE_SECONDS, disk_limit, store_description)),
+        ("replication", replication_task),
+    ]
+
+
+def _credit_senders(samples: Mapping[str, NodeSample]) -> dict[str, NodeSample]:
+    rates: dict[str, float] = defaultdict(float)
+    for receiver_name, sample in samples.items():
+        for report in sample.reports:
+            for name, rate in report.body_rates.items():
+                rates[name] += rate * (name != receiver_name)
+    return {name: replace(item, delivered_rate=rates[name]) for name, item in samples.items()}
+
+
+class _RecentMaximum:
+    def __init__(self) -> None:
+        self.value = 0.0
+        self._samples: deque[tuple[float, float]] = deque()
+
+    def add_value(self, value: float, now: float, window_seconds: float) -> None:
+        self._samples.append((now, value))
+        while self._samples[0][0] < now - window_seconds:
+            self._samples.popleft()
+        self.value = max(value for _, value in self._samples)
+
+
+class PeerComparison:
+    """Compares each node with the fastest majority of the replicas, at their slowest of late.
+
+    Under overload the slowest node changes at random, which a single comparison would mistake for
+    a fault a few times an hour.
+    """
+
+    def __init__(self, replica_names: Collection[str]) -> None:
+        self._replica_names = replica_names
+        self._references: dict[str, _RecentMaximum] = defaultdict(_RecentMaximum)
+        self._total_rates: dict[str, _RecentMaximum] = defaultdict(_RecentMaximum)
+
+    def find_slow_nodes(
+        self, samples: Mapping[str, NodeSample], workload: Workload, now: float
+    ) -> Degradations:
+        """A node that lacks a process is neither compared nor a reference."""
+        samples = _credit_senders(samples)
+        busy_rate = self._get_busy_rate(samples, workload)
+        tasks_by_name = {
+            name: _measure_tasks(name, samples, self._replica_names, workload, busy_rate)
+            for name, sample in samples.items()
+            if not sample.find_missing_process()
+        }
+        for name, sample in samples.items():
+            self._total_rates[name].add_value(sample.total_rate, now, workload.confirmation_seconds)
+        replicas = [tasks_by_name[name] for name in self._replica_names if name in tasks_by_name]
+        majority_size = len(self._replica_names) // 2 + 1
+        if len(replicas) < majority_size:
+            return {}
+        for resource in dict(replicas[0]):
+            values = sorted(
+                max(task.slowness for key, task in tasks if key == resource) for tasks in replicas
+            )
+            reference = values[majority_size - 1]
+            self._references[resource].add_value(reference, now, workload.confirmation_seconds)
+        causes: Degradations = {}
+        for name, tasks in tasks_by_name.items():
+            outliers = [
+                (resource, task)
+                for resource, task in tasks
+                if task.slowness > max(1, _MIN_PEER_RATIO * self._references[resource].value)
+            ]
+            for resource, task in outliers:
+                if resource == "replication" and self._references["disk"].value > 1:
+                    continue  # No other node could store a blob on these disks either.
+                # A busy node's checkpoint may be late, unless a probe shows why it will stay so.
+                if task.load_limit > 1 or (resource == "failure" and len(outliers) > 1):
+                    causes.setdefault(name, task.description)
+        return causes
+
+    def shares_overload(self, name: str, workload: Workload) -> bool:
+        """Whether the replicas are saturated, and the node completes a comparable amount of work.
+
+        Its sites would then only add to the others' load, whatever its fault. The store is no
+        evidence, because one member can stall all of them.
+        """
+        peer_rate = statistics.median(self._total_rates[item].value for item in self._replica_names)
+        return (
+            peer_rate >= workload.flow_rate
+            and any(self._references[item].value > 1 for item in ("cpu", "disk", "network"))
+            and _MIN_PEER_RATIO * self._total_rates[name].value >= peer_rate
+        )
+
+    def _get_busy_rate(self, samples: Mapping[str, NodeSample], workload: Workload) -> float:
+        """A node is busy if it moves its share of the bytes, or half as much as loaded peers."""
+        peer_rate = statistics.median(
+            samples.get(name, NodeSample()).total_rate for name in self._replica_names
+        )
+        is_loaded = peer_rate / 2 >= workload.flow_rate
+        return min(workload.node_rate, peer_rate / 2) if is_loaded else workload.node_rate
 
 
 @dataclass
@@ -162,34 +322,28 @@ class Judge:
         self.suspected_names: Collection[str] = ()
         """The nodes with a verdict, and those whose suspicion is not confirmed yet."""
         self._replica_names = replica_names
+        self._comparison = PeerComparison(replica_names)
         self._histories: dict[str, _NodeHistory] = defaultdict(_NodeHistory)
 
     def update(self, samples: Mapping[str, NodeSample], workload: Workload, now: float) -> None:
         samples = dict.fromkeys(self._replica_names, NodeSample()) | dict(samples)
+        slow_nodes = self._comparison.find_slow_nodes(samples, workload, now)
         missing_nodes: Degradations = {}
         held_nodes: Degradations = {}
         suspected_names, confirmed_names = set(), set()
         for name, sample in sorted(samples.items()):
             history, missing_process = self._histories[name], sample.find_missing_process()
-            failure = next((item.failure for item in sample.reports if item.failure), None)
-            if now < history.held_until and not _passes_probes(
-                name, samples, self._replica_names, workload
-            ):
-                failure = history.cause
-            cause = missing_process or failure
+            cause = missing_process or slow_nodes.get(name)
             # The probes of a node that has just returned date from its absence. But a slow link
             # also breaks the node's connections, and each return would restart the confirmation.
             has_returned = history.is_missing and not missing_process and not history.was_slow
             if not missing_process:
-                history.was_slow = bool(failure)
-            if not cause or has_returned:
+                history.was_slow = name in slow_nodes
+            if not cause or has_returned or self._comparison.shares_overload(name, workload):
                 history.suspected_since = None
             elif history.suspected_since is None:
                 history.suspected_since = now
-            elif (
-                not missing_process
-                or now - history.suspected_since >= workload.confirmation_seconds
-            ):
+            elif now - history.suspected_since >= workload.confirmation_seconds:
                 if missing_process:
                     missing_nodes[name] = cause
                 else:

@@ -54,8 +54,7 @@ class CheckpointDraft:
 
 async def commit_checkpoint(services: NodeServices, draft: CheckpointDraft) -> None:
     """The caller cancels this if a committed state shows that no leader will accept `draft`."""
-    with services.health.track_work("it does not replicate its uploads"):
-        checkpoint = await retry_until_available(lambda: _replicate_draft(services, draft), 0.1)
+    checkpoint = await retry_until_available(lambda: _replicate_draft(services, draft), 0.1)
     # After a timeout the same checkpoint is sent again, which the leader ignores if it is known.
     await retry_until_available(lambda: _send_checkpoint(services, checkpoint), 0.02)
 

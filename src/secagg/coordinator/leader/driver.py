@@ -244,14 +244,12 @@ class Driver:
             return False
         try:
             async with asyncio.timeout(self._get_replication_timeout()):
-                with self._services.health.track_work("it leads, but does not replicate"):
-                    await _replicate_blobs(self._services.blobs, step)
+                await _replicate_blobs(self._services.blobs, step)
         except (UnavailableError, TimeoutError) as error:
             logger.warning("cannot close the phase yet: %s", str(error) or "its deadline passed")
             return False
         previous = self.leader.view
-        with self._services.health.track_work("it leads, but does not commit"):
-            await self._store.commit_proposal(step, self._get_time())
+        await self._store.commit_proposal(step, self._get_time())
         await self._load_committed_view()
         _log_transition(previous.state, self.leader.view)
         if previous.run is not None and step.state.head != previous.state.head:

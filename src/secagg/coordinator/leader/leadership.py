@@ -210,7 +210,7 @@ class Leadership:
             self._hub.set_state(job, encoded_state)
         if self._services.is_read_only:
             await wait_until_cancelled()
-        if links.degradation or links.health.report.failure:
+        if links.degradation:
             return
         tail = await self._read_tail()
         record = StateRecord(tail.entry.state)
@@ -241,7 +241,6 @@ class Leadership:
                 self._lead(tail, writer),
                 writer.run(),
                 self._watch_quorum(),
-                self._resign_on_failure(),
                 self._raise_on_later_epoch(state.epoch + 1),
             )
         except (SupersededError, UnavailableError) as error:
@@ -326,11 +325,6 @@ class Leadership:
                 await asyncio.sleep(_FAILED_CLAIM_DELAY_SECONDS)
                 if should_step_down:
                     raise
-
-    async def _resign_on_failure(self) -> None:
-        while not self._services.health.report.failure or len(self._services.config.replicas) == 1:
-            await asyncio.sleep(self._links.tick_seconds)
-        raise UnavailableError(self._services.health.report.failure)
 
     async def _raise_on_later_epoch(self, epoch: int) -> None:
         """A deposed leader that did not step down would keep its sites from the new one."""
