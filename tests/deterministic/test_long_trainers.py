@@ -154,15 +154,39 @@ def test_wait_for_a_slow_site_that_never_reports_delays_no_other_upload_twice():
     assert record.phase_seconds["upload"] < 1
 
 
-def test_changed_scale_costs_one_attempt_and_no_site():
+def test_changed_scale_costs_two_attempts_and_no_site():
     with open_mixed_world({LONG_TRAINER: LONG_SECONDS}) as world:
         world.checker.allowed_abort_reasons.add(AbortReason.EARLY_PLAN_MISMATCH)
-        world.workload.scales_by_version = {1: 1e-3, 2: 1e-3}
-        world.wait_for_version(3, 400)
+        world.workload.scales_by_version = dict.fromkeys([1, 2, 3], 1e-3)
+        world.wait_for_version(4, 500)
 
     mismatch = (AbortReason.EARLY_PLAN_MISMATCH, True)
-    assert list_outcomes(world)[2:] == [mismatch, (None, False), (None, True)]
+    measured, deferral = (None, False), (AbortReason.UPLOADS_DEFERRED, False)
+    assert list_outcomes(world)[2:] == [mismatch, measured, deferral, measured, (None, True)]
     assert "too small for its step" in world.checker.attempts[2].abort_message
+
+
+def test_retry_after_a_mismatch_leaves_time_for_its_uploads_beside_a_hung_trainer():
+    with open_mixed_world({LONG_TRAINER: 10**4}) as world:
+        world.checker.faulty_sites = {LONG_TRAINER}
+        world.checker.allowed_abort_reasons.add(AbortReason.EARLY_PLAN_MISMATCH)
+        world.workload.scales_by_version = {1: 1e-3}
+        world.wait_for_version(2, 400)
+
+    assert list_outcomes(world)[2:] == [(AbortReason.EARLY_PLAN_MISMATCH, True), (None, False)]
+
+
+def test_trainer_that_ends_during_a_failover_at_the_upload_deadline_is_counted():
+    training_seconds = {LONG_TRAINER: LONG_SECONDS}
+    with open_mixed_world(training_seconds) as world:
+        world.wait_for_version(1, 200)
+        training_seconds[LONG_TRAINER] = 52.5
+        assert world.run_for(60, lambda: world.phase == "keys")
+        world.run_for(52)
+        world.leader.lose_power()
+        world.wait_for_version(2, 60)
+
+    assert list_outcomes(world)[2:] == [(None, True)]
 
 
 @pytest.mark.parametrize("seconds", [4, 15, 40, 48.2])

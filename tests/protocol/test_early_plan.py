@@ -162,6 +162,16 @@ def test_forecast_is_not_used_until_it_has_been_right_again():
     assert is_early == [False, False, False, False, True]
 
 
+def test_updates_that_jump_in_every_round_cost_one_mismatch():
+    cluster, reasons = create_early_cluster(), []
+    for factor in (30, 30**2, 30**3, 30**4):
+        cluster.train = scale_changes(dict.fromkeys(range(6), factor))
+        change_state(cluster, prefers_early_plan=True)
+        reasons += list_reasons(cluster.run_round())
+
+    assert reasons == [MISMATCH, None, None, None, None]
+
+
 def test_retry_rule_chooses_its_set_before_any_upload():
     cluster = create_early_cluster(12, 7)
     cluster.failed_publication_count = 1

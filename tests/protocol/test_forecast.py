@@ -32,8 +32,10 @@ def create_round(trunk_scale=1.0, head_scale=1.0, head_sign=-1.0):
 
 def forecast_rounds(*rounds):
     forecast = None
-    for item in rounds:
-        forecast = create_forecast(forecast, item.sizes, item.bounds, item.policy, is_reliable=True)
+    for version, item in enumerate(rounds):
+        forecast = create_forecast(
+            forecast, item.sizes, item.bounds, item.policy, base_version=version, is_reliable=True
+        )
     return forecast
 
 

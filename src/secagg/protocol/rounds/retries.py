@@ -22,7 +22,12 @@ def derive_retry_state(
 ) -> RetryState:
     """`exclusions` are all those of the aborted `run`, by position."""
     sample = run.context.sample
-    retry = replace(retry, deferred_sample=b"", deferred_sites=b"")
+    timed_out_sites = pack_indexes(
+        sample[position]
+        for position, item in sorted(exclusions.items())
+        if item is Exclusion.TRAINING_TIMED_OUT
+    )
+    retry = replace(retry, timed_out_sites=timed_out_sites, deferred_sample=b"", deferred_sites=b"")
 
     changed_sites = {
         sample[position]

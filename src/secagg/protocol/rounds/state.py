@@ -201,6 +201,9 @@ class RetryState(Document, frozen=True, kw_only=True):
     """The attempts in which a sum was corrupt, and no member named the sender."""
     accepts_changed_results: bool = False
     """Enough sites' results have changed since the last opened vector to hide each other."""
+    timed_out_sites: bytes = b""
+    """The packed roster indexes of the sites whose trainers outlasted the last attempt. They are
+    awaited only until the report deadline."""
     deferred_sample: bytes = b""
     """Set if the last attempt ended before any sum, because its reports came too late for its
     uploads. The next one repeats this sample, whose sites have their results."""

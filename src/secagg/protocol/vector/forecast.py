@@ -37,6 +37,8 @@ _REDUCTION_BITS = 0.75
 class Forecast(Document, frozen=True, kw_only=True):
     """What the latest opened size sum and bound sum say about the next ones."""
 
+    base_version: int = -1
+    """Of the attempt that opened them."""
     sample_size: int
     sizes: SizeSummary
     bound_codes: bytes
@@ -99,6 +101,7 @@ def create_forecast(
     bounds: Bounds,
     policy: Policy,
     *,
+    base_version: int,
     is_reliable: bool,
 ) -> Forecast:
     """`previous` must apply to the model and the policy of `bounds`."""
@@ -107,13 +110,17 @@ def create_forecast(
     codes = np.full(len(values), _UNCHANGED_CODE) if previous is None else previous.codes
     new_codes = np.rint(_CODES_PER_BIT * np.log2(values[is_changed])).astype(np.int64)
     variation_bits = _INITIAL_VARIATION_BITS
-    if previous is not None:
+    if previous is not None and previous.base_version == base_version:
+        # A retry may repeat the results of the aborted attempt, so its agreement proves nothing.
+        variation_bits, is_reliable = previous.variation_bits, previous.is_reliable and is_reliable
+    elif previous is not None:
         differences = np.abs(new_codes - codes[is_changed])[codes[is_changed] != _UNCHANGED_CODE]
         variation_bits = max(
             int(differences.max()) / _CODES_PER_BIT, _VARIATION_DECAY * previous.variation_bits
         )
     codes[is_changed] = new_codes
     return Forecast(
+        base_version=base_version,
         sample_size=policy.sample_size,
         sizes=sizes,
         bound_codes=codes.astype("<i2").tobytes(),

@@ -101,7 +101,14 @@ class ReportPlanner(PhasePlanner):
             return True
         if self._awaited_sites is not None:
             return index in self._awaited_sites and now < attempt.report_deadline
-        deadline = max(attempt.report_deadline, timing.get_site_deadline(position))
+        deadline = attempt.report_deadline
+        if index not in unpack_indexes(timing.view.state.retry.timed_out_sites):
+            site_deadline = timing.get_site_deadline(position)
+            if run.is_early:  # No upload waits for this report, so a failover extends it as well.
+                site_deadline += (
+                    self.collection.get_upload_deadline(position) - attempt.upload_deadline
+                )
+            deadline = max(deadline, site_deadline)
         # A failover loses the reports that were collected, so their sites may repeat them late.
         return now < deadline or (
             now < (deadline + attempt.upload_deadline) / 2

@@ -101,7 +101,12 @@ class SumRevealPlanner(CommitteePlanner):
         bounds = decode_bounds(total, run.base_model, run.context.size)
         error = find_early_plan_error(view, run, presence, bounds)
         forecast = create_forecast(
-            get_forecast(view, run), run.sizes, bounds, run.context.policy, is_reliable=not error
+            get_forecast(view, run),
+            run.sizes,
+            bounds,
+            run.context.policy,
+            base_version=run.context.descriptor.base_version,
+            is_reliable=not error,
         )
         state = replace(view.state, forecast=forecast)
         if not run.is_early:
