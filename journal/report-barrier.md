@@ -19,7 +19,7 @@ The seconds are modeled, for the main job with 60 s of training unless stated.
 | **A barrier with one committed deadline** | 393 s. A hung trainer costs 515 s instead of 575 s. |
 
 It has two costs: a round is longer if slow sites finish training over 63 s before the last trainer,
-and a trainer beyond the report deadline is left out.
+and a trainer beyond the report deadline is left out. [long-trainers.md](long-trainers.md) removes both.
 
 ## Decisions within the barrier
 
