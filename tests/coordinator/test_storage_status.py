@@ -1,6 +1,7 @@
 import pytest
 
 from secagg.coordinator.storage_status import (
+    combine_seconds_until_full,
     estimate_seconds_until_full,
     estimate_version_bytes,
     estimate_version_capacity,
@@ -75,3 +76,9 @@ def test_capacity_includes_the_recent_whole_models(
 
 def test_long_list_of_versions_is_shortened():
     assert format_versions([9, 1, 2, 3, 5, 7, 8], 2) == "1 to 3, 5 and 3 more"
+
+
+def test_jobs_fill_one_disk_together():
+    assert combine_seconds_until_full([300.0, None, 600.0]) == pytest.approx(200.0)
+    assert combine_seconds_until_full([0.0, 600.0]) == 0.0
+    assert combine_seconds_until_full([None]) is None

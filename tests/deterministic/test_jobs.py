@@ -8,6 +8,7 @@ import random
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from secagg.administration.authority.membership import revoke_sites
 from secagg.administration.control.base_change import change_base
@@ -16,7 +17,9 @@ from secagg.concurrency import get_core_count
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AbortReason, ArchiveJob
-from secagg.protocol.wire import decode
+from secagg.protocol.wire import decode, encode
+from secagg.site.rounds.guard import GuardState
+from secagg.storage.files import read_state_file, write_state_file
 from tests.deterministic import faults
 from tests.deterministic.checker import ViolationError
 from tests.deterministic.federation import Layout
@@ -172,6 +175,30 @@ def test_lost_model_of_one_job_stops_only_that_job():
             faults.crash(world, node, 1.0)
 
         world.wait_for_more_versions(3, 60, [DEFAULT_JOB])
+
+
+@pytest.mark.parametrize("version", [0, 1000], ids=["other_branch", "later_version"])
+def test_sites_that_refuse_one_jobs_history_keep_training_the_other(version):
+    """As after a recovery that has discarded versions, before the sites accept the loss."""
+    with open_job_world() as world:
+        world.wait_for_more_versions(2, 40)
+        checker = world.checkers[SECOND_JOB]
+        allow_aborts(checker)
+        world.is_refusal_allowed = True
+        for site in world.sites:
+            faults.crash(world, site, 1.0)
+            path = site.directory.get_job_directory(SECOND_JOB) / "guard.bin"
+            state = decode(read_state_file(path), GuardState)
+            state = replace(state, version=version or state.version, version_digest=bytes(32))
+            write_state_file(path, encode(state))
+        allow_aborts(world.checker)
+        world.wait_for_more_versions(2, 60, [DEFAULT_JOB])
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = False
+        stalled_version = checker.head_version
+
+        world.wait_for_more_versions(5, 100, [DEFAULT_JOB])
+
+        assert checker.head_version == stalled_version
 
 
 def test_checker_finds_pruning_across_jobs(monkeypatch):

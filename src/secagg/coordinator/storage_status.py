@@ -4,12 +4,13 @@ import asyncio
 import itertools
 import shutil
 import statistics
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.settings import Settings
 from secagg.protocol.storage_status import RepairStatus, StorageStatus
@@ -74,6 +75,32 @@ async def _fetch_repair_status(services: NodeServices) -> RepairStatus:
 
 
 async def build_storage_status(services: NodeServices) -> StorageStatus:
+    """All jobs fill one disk. The default job's status also names the files that others lack."""
+    status = await _measure_job(services)
+    others = {
+        job: await _measure_job(services.process.get_job(job))
+        for job in status.job_names
+        if job != services.job and job in services.links.states
+    }
+    durations = [item.seconds_until_full for item in (status, *others.values())]
+    status = replace(status, seconds_until_full=combine_seconds_until_full(durations))
+    name = services.config.name
+    problems = list(list_storage_problems(name, status))
+    for job, other in others.items() if services.job == DEFAULT_JOB else ():
+        problems += (
+            replace(problem, cause=f"in job {job}, {problem.cause}")
+            for problem in list_storage_problems(name, replace(other, seconds_until_full=None))
+        )
+    return replace(status, problems=tuple(problems))
+
+
+def combine_seconds_until_full(durations: Iterable[float | None]) -> float | None:
+    """Each item is the time in which one job alone would fill the disk, if it ever would."""
+    known = [seconds for seconds in durations if seconds is not None]
+    return statistics.harmonic_mean(known) / len(known) if known else None
+
+
+async def _measure_job(services: NodeServices) -> StorageStatus:
     if (state := services.follower.state) is None:
         raise UnavailableError("this node has no state yet")
     head_version, directory = state.head_manifest.version, services.directory
@@ -86,16 +113,15 @@ async def build_storage_status(services: NodeServices) -> StorageStatus:
         recent = [state.head_manifest]
     usage = await asyncio.to_thread(shutil.disk_usage, directory.data_directory)
     replica_count = len(services.config.replicas)
-    status = StorageStatus(
+    capacity = estimate_version_capacity(recent, replica_count, usage.free)
+    seconds = estimate_seconds_until_full(recent, state.settings, capacity)
+    return StorageStatus(
         free_bytes=usage.free,
         bytes_per_version=estimate_version_bytes(recent, replica_count),
-        seconds_until_full=estimate_seconds_until_full(
-            recent, state.settings, estimate_version_capacity(recent, replica_count, usage.free)
-        ),
+        seconds_until_full=None if state.is_archived else seconds,
         repair=await _fetch_repair_status(services),
         job_names=state.job_names,
     )
-    return replace(status, problems=tuple(list_storage_problems(services.config.name, status)))
 
 
 def list_storage_problems(name: str, storage: StorageStatus) -> Iterator[Problem]:

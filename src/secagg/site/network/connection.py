@@ -21,6 +21,7 @@ from secagg.concurrency import (
     run_until_first_returns,
 )
 from secagg.errors import ProtocolError, UnavailableError
+from secagg.logs import set_logged_job
 from secagg.protocol.messages import (
     NODE_BEHIND_CLOSE_CODE,
     Credentials,
@@ -150,6 +151,11 @@ class Connection:
         seconds = min(_RETRANSMISSION_SECONDS, round_seconds / 16)
         return max(1, round(seconds / self._reply_seconds) - 1)
 
+    @property
+    def max_moves_per_job(self) -> float:
+        """In each of its attempts, a job that shares the connection may try every node once."""
+        return len(self._nodes.endpoints) if len(self._jobs) > 1 else math.inf
+
     def move_to_next_node(self) -> None:
         self._nodes.record_failure(self._endpoint.name, get_monotonic_time())
         self._move_to(self._nodes.list_by_suspicion()[0])
@@ -166,7 +172,11 @@ class Connection:
                 return True
         return False
 
-    async def call(self, operation: Callable[[Endpoint], Coroutine[Any, Any, ResultT]]) -> ResultT:
+    async def call(
+        self,
+        operation: Callable[[Endpoint], Coroutine[Any, Any, ResultT]],
+        move_to_next_node: Callable[[], None] | None = None,
+    ) -> ResultT:
         """Repeat `operation` on the current node until it succeeds or is refused."""
         failure_count, failed_at, has_timed_out = 0, 0.0, False
         while True:
@@ -194,7 +204,7 @@ class Connection:
             failure_count, failed_at = failure_count * is_recent + 1, get_monotonic_time()
             if failure_count > _MAX_REQUEST_FAILURES:
                 failure_count = 0
-                self.move_to_next_node()
+                (move_to_next_node or self.move_to_next_node)()
             await asyncio.sleep(0.05 * failure_count)
 
     def _is_timeout(self, error: Exception, elapsed_seconds: float) -> bool:
@@ -393,6 +403,7 @@ class Connection:
                 name = next(iter(self._jobs))
             if (job := self._jobs.get(name)) is None:
                 raise ProtocolError(f"this site does not run job={name!r}, but got its message")
+            set_logged_job(name)
             job.observer.on_transferred(downloaded_bytes=len(frame.data))
             job.observer.on_received(message)
             if isinstance(message, Status):

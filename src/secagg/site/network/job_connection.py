@@ -50,8 +50,13 @@ class _SharedConnection(Protocol):
     async def send_frame(self, data: bytes) -> bool: ...
 
     async def call(
-        self, operation: Callable[[Endpoint], Coroutine[Any, Any, ResultT]]
+        self,
+        operation: Callable[[Endpoint], Coroutine[Any, Any, ResultT]],
+        move_to_next_node: Callable[[], None] | None = None,
     ) -> ResultT: ...
+
+    @property
+    def max_moves_per_job(self) -> float: ...
 
     def move_to_next_node(self) -> None: ...
 
@@ -69,19 +74,18 @@ class JobConnection:
         self.observer = observer
         self.client = create_job_client(connection.client, job)
         self.changed = connection.changed
-        self.call = connection.call
-        self.move_to_next_node = connection.move_to_next_node
         self.status: Status | None = None
-        """None until a node has described the job, and while the federation has no such job."""
+        """None until a node has described the job, and while the job is suspended."""
         self.requests: asyncio.Queue[Request] = asyncio.Queue(_MAX_QUEUED_REQUESTS)
         self.latest_descriptor = b""
         """Of the last `KeysRequest` that arrived, which may still be in `requests`."""
         self.head_documents: deque[HeadDocuments] = deque(maxlen=_MAX_HEAD_DOCUMENT_COUNT)
         """Unverified, the newest last."""
-        self.is_unknown = False
-        """Whether the node's last answer was that the federation has no such job."""
+        self._suspension_cause: str | None = None
         self._connection = connection
         self._guard = guard
+        self._move_count = 0
+        """How often this job has asked for another node since one of its attempts last ended."""
         self._build_report = build_report
 
     @property
@@ -93,6 +97,18 @@ class JobConnection:
     @property
     def report_seconds(self) -> float:
         return max(self.heartbeat_seconds, self.status.quiet_seconds if self.status else 0.0)
+
+    async def call(self, operation: Callable[[Endpoint], Coroutine[Any, Any, ResultT]]) -> ResultT:
+        return await self._connection.call(operation, self.move_to_next_node)
+
+    def _request_move(self) -> bool:
+        """A failure that every node shows must not keep interrupting the site's other jobs."""
+        self._move_count += 1
+        return self._move_count <= self._connection.max_moves_per_job
+
+    def move_to_next_node(self) -> None:
+        if self._request_move():
+            self._connection.move_to_next_node()
 
     async def send(self, message: SiteMessage) -> None:
         """A message that cannot be sent is dropped: the next connection repeats the request."""
@@ -117,27 +133,31 @@ class JobConnection:
         await self.requests.put(request)
 
     def adopt_status(self, status: Status, node_name: str) -> None:
+        """Raise `NodeBehindError` to leave the node. Otherwise such a status suspends this job."""
         if status.head_version < self._guard.state.version:
-            option = format_job_option(self.job)
-            raise NodeBehindError(
+            message = (
                 f"{node_name} is behind: it has version {status.head_version}, and this "
                 f"site has seen version {self._guard.state.version}; if the operator confirms "
-                f"that versions were lost, run `secagg accept-loss{option}`"
+                f"that versions were lost, run `secagg accept-loss{format_job_option(self.job)}`"
             )
+            if self._request_move():
+                raise NodeBehindError(message)
+            return self._suspend(message)
         previous, self.status = self.status, status
-        self.is_unknown = False
+        if previous is None or previous.ended_attempt != status.ended_attempt:
+            self._move_count = 0
+        self._suspension_cause = None
         self._guard.announced_receipt = status.head_receipt
         if status != previous:
             self.changed.notify()
 
     def record_unknown_job(self) -> None:
-        """The site's other jobs continue, and this one starts once it has been created."""
-        if not self.is_unknown:
-            logger.error(
-                "the federation has no job=%r, so this site waits for it; `secagg job list` prints "
-                "the names",
-                self.job,
-            )
-            self.is_unknown = True
+        self._suspend("the federation has no such job; `secagg job list` prints the names")
+
+    def _suspend(self, cause: str) -> None:
+        """The site's other jobs continue, and this one does with the next acceptable status."""
+        if cause != self._suspension_cause:
+            logger.error("job=%r waits, because %s", self.job, cause)
+            self._suspension_cause = cause
             self.status = None
             self.changed.notify()
