@@ -14,7 +14,7 @@ DEADLINE = 400.0
         pytest.param(3, 200, RATE, False, id="paced"),
         pytest.param(3, 200, 0, True, id="unmeasured_link"),
         pytest.param(3, 200, 600_000, True, id="late_at_half_of_its_rate"),
-        pytest.param(107, 200, RATE, True, id="ends_at_the_target_time"),
+        pytest.param(127, 200, RATE, True, id="ends_at_the_target_time"),
         pytest.param(3, 90, RATE, True, id="slowest_site_has_left"),
         pytest.param(3, DEADLINE, RATE, True, id="no_estimate_or_no_slack"),
     ],

@@ -9,8 +9,10 @@ from collections.abc import Callable
 from secagg.coordinator.ingest.rate_reservations import RateReservations
 from secagg.protocol.rounds.pacing import RATE_VARIATION, SLOW_FRACTION
 
-_TARGET_FRACTION = 0.65
+_TARGET_FRACTION = 0.75
 """Of the slowest upload's duration. The rest is for checkpoints and for a failover."""
+_TAPER_FRACTION = 0.1
+"""Of that duration. The rate aims this much earlier, and then falls, so that no burst remains."""
 _MIN_PHASE_FRACTION = SLOW_FRACTION / 2
 """Of the upload window. A shorter estimate may come from probes that measured only latency."""
 _ARRIVAL_SECONDS = 2.0
@@ -41,10 +43,10 @@ class UploadPacer:
         return self._started_at + _TARGET_FRACTION * phase_seconds
 
     def _get_required_rate(self, waiting_size: int, now: float) -> float:
-        """Return the rate that ends all uploads at the target time, which must be after `now`."""
-        target_time = self._get_target_time()
-        running_size = self._reservations.get_size(now, target_time)
-        return (waiting_size + running_size) / (target_time - now)
+        """Return the rate that ends nearly all uploads by the target time, which is after `now`."""
+        taper_seconds = _TAPER_FRACTION * (self.expected_end - self._started_at)
+        seconds = max(self._get_target_time() - taper_seconds - now, taper_seconds)
+        return (waiting_size + self._reservations.get_size(now, now + seconds)) / seconds
 
     def can_start(self, size: int, rate: int, waiting_size: int) -> bool:
         """`waiting_size` is that of all waiting uploads, this one included. `rate` may be 0."""
