@@ -193,6 +193,9 @@ def test_blocked_trainer_and_revoked_site_concern_the_right_jobs(create_deployme
 
     result = run_command("authority", "revoke", path, deployment.site_ids.pop())
     assert "Job second: Training waits" in result.stdout + result.stderr
+    assert "job second is stalled, because sample_size=5" in " ".join(
+        item["cause"] for item in read_json_output("status", path)["problems"]
+    )
     run_command("settings", "set", path, "--job", JOB, "sample_size=4")
     assert get_status(deployment, JOB).roster_digest == deployment.get_status().roster_digest
     for site_id in deployment.site_ids:

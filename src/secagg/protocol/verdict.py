@@ -37,6 +37,7 @@ class ProblemCode(StrEnum):
     MODEL_UNCHANGED = "model_unchanged"
     TENSORS_EXPOSED = "tensors_exposed"
     PAUSED = "paused"
+    JOB_STALLED = "job_stalled"
     NODE_DOWN = "node_down"
     NODE_DEGRADED = "node_degraded"
     OPEN_FILE_LIMIT = "open_file_limit"
@@ -78,6 +79,15 @@ def create_unknown_storage_problem(name: str) -> Problem:
         f"{name} did not report whether it holds every version",
         "keep the other replicas running; if this lasts, check its disk, its link and its log",
         nodes=(name,),
+    )
+
+
+def create_stalled_job_problem(job: str, cause: str) -> Problem:
+    """The default job's status and the metrics thus show a failure of any job."""
+    return Problem(
+        ProblemCode.JOB_STALLED,
+        f"the job {job} is stalled, because {cause}",
+        f"see `secagg status DIRECTORY --job {job}`",
     )
 
 

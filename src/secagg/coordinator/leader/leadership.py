@@ -40,11 +40,12 @@ from secagg.coordinator.link_messages import LINK_PATH, Hints
 from secagg.coordinator.services import ProcessServices
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.health import Degradations, Judge, NodeSample
-from secagg.protocol.jobs import describe_unknown_job
-from secagg.protocol.operations import AuditPage, AuditRecord, OperatorCommand
+from secagg.protocol.jobs import DEFAULT_JOB, describe_unknown_job
+from secagg.protocol.operations import AuditPage, AuditRecord, ClusterStatus, OperatorCommand
 from secagg.protocol.rounds.state import Checkpoint, get_audit_key
 from secagg.protocol.rounds.transitions import claim_leadership
 from secagg.protocol.rounds.view import StateView
+from secagg.protocol.verdict import Verdict, create_stalled_job_problem
 from secagg.protocol.wire import decode
 from secagg.storage.store import Store
 from secagg.transport.websocket import Watchdog
@@ -130,7 +131,23 @@ class Leadership:
         return self._drivers[job]
 
     async def send_status(self, request: web.Request) -> web.Response:
-        driver, now = self._get_driver(parse_job_name(request)), self._links.clock.get_time()
+        status = self._build_status(job := parse_job_name(request))
+        other_jobs = status.job_names[1:] if job == DEFAULT_JOB else ()
+        problems = (
+            create_stalled_job_problem(name, cause)
+            for name in other_jobs
+            if (cause := self._describe_stall(name))
+        )
+        return create_response(replace(status, problems=(*status.problems, *problems)))
+
+    def _describe_stall(self, job: str) -> str | None:
+        if job not in self._drivers:
+            return "the leader has not loaded its model"
+        problems = self._build_status(job).problems
+        return next((item.cause for item in problems if item.severity is Verdict.STALLED), None)
+
+    def _build_status(self, job: str) -> ClusterStatus:
+        driver, now = self._get_driver(job), self._links.clock.get_time()
         status = build_status(
             driver.leader, self._hub, self._services.peers, self._aggregators.list_names(), now
         )
@@ -138,9 +155,7 @@ class Leadership:
             *status.problems,
             *list_organization_problems(driver.leader.view.roster, driver.failing_organizations),
         )
-        return create_response(
-            replace(status, problems=problems, command_token=self._get_term().command_token)
-        )
+        return replace(status, problems=problems, command_token=self._get_term().command_token)
 
     async def execute_command(self, request: web.Request) -> web.Response:
         command = decode(await read_body(request, MAX_COMMAND_BYTES), OperatorCommand)
