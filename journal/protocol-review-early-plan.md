@@ -30,15 +30,16 @@ These are arguments from the code, unless a run is named.
 | A lying coordinator gains nothing | Sites always accepted any admissible masking set within the participants. The relaxed member check was optional for the coordinator, because a member without a bound statement skipped it. |
 | P3 | A member accepts one statement, whose survivor bit alone selects the kind of share. Outliers and late trainers are dropouts. Reports use the share key, which is never opened. |
 | No subgroup | A member signs one set for each sum. Batches of reports are stored, but never summed. A mismatch opens small sums that its retry repeats, which the threat model lists for every abort. |
-| No overflow | `find_plan_error` precedes the survivor set. With its range check disabled, 7 of the 15 cases of `tests/protocol/test_early_plan_extremes.py` still ended in a checksum abort, and none in a wrong version. |
+| No overflow | `find_plan_error` precedes the survivor set. With its range check disabled, 7 of the 15 cases of `tests/protocol/test_early_plan_extremes.py` fail. The three failures that were read were checksum aborts, so the decoder is a second defense. |
 | The floor | The decoder checks it for the survivors. 120 random federations, with five dtypes and jumps over their whole range, met it within two attempts in every round. |
 | Outliers | `find_disputed_size` aborts unless both lists of limits select the same sites. |
 | Failover | 33 simulations lost the leader around the deferral, the early plan and the upload deadline. One failed (R5). |
 | The retry rule | In 8 simulations of 9 of 12 sites, all replicas stopped in the publish phase. Each retry measured its plan, and deferred at most once. |
 
 The paired simulations ran 8 sites in both releases, with the main job's durations, links from 1.3 Mbps to 1 Gbps and training times of
-10 to 500 s. Each had one seed and one replica. In about 30 such pairs, with first rounds and jumps of the times and sizes, no site
-that stayed connected and that 0.3.0 counted was lost. A first round with long trainers takes up to 210 s longer.
+10 to 500 s. Each had one seed and one replica. In 28 such pairs before the fixes, with first rounds and jumps of the times and sizes, no site
+that stayed connected and that 0.3.0 counted was lost. A first round with long trainers takes up to 242 s longer.
+Ten cases ran after the fixes, in the new code only.
 
 A wrong guess: the extra bits of an early plan were expected to cut off slow sites that report late. They did, at 25 bits a value,
 but 0.3.0 lost the same sites.
