@@ -134,7 +134,7 @@ def main() -> None:
     period, seconds = arguments.period, arguments.seconds
 
     async def measure_phase(control: ClusterControl) -> None:
-        await control.train_until(1)
+        await control.train_until(2)  # Otherwise no next sample is announced.
         await poll_status(control, lambda item: bool(item.attempt and item.attempt.phase == period))
         await asyncio.sleep(SETTLING_SECONDS)
         with measure_rates(control, period):
