@@ -26,8 +26,12 @@ from secagg.protocol.wire import Document, decode, encode
 
 _MIN_PIECE_WORDS = 2**13
 """One tile of the kernel."""
-_MAX_PIECE_MASK_BYTES = 2**28
-"""About 20 ms of one thread: the most by which the threads' finishing times should differ."""
+_MAX_PIECE_MASK_BYTES = 2**32
+"""60 to 250 ms of one thread. Each piece costs a wait for the GIL, which is 3 ms on busy cores."""
+_MIN_PIECE_MASK_BYTES = 2**28
+"""Down to this size, pieces are halved until each core has two."""
+_MAX_CONSUMER_COUNT = 4
+"""Threads in `on_block`. Decoding takes the GIL dozens of times a block, so more only contend."""
 _WORDS_PER_REQUEST = 2**19
 _MAX_DELEGATED_PIECE_WORDS = _WORDS_PER_REQUEST // 16
 """A peer divides each request into at least 16 pieces for its threads."""
@@ -86,10 +90,12 @@ class _SeedRequest(Document, frozen=True):
         return PairwiseMasks(seeds, trailer_mask.to_bytes(self.trailer_size, "little"))
 
 
-def _select_piece_words(seeds: MaskSeeds) -> int:
-    """Return a divisor of `BLOCK_VALUES`. Each piece costs one wait for the GIL."""
+def _select_piece_words(seeds: MaskSeeds, total_word_count: int) -> int:
+    """Return a divisor of `BLOCK_VALUES`."""
+    balanced_size = 4 * total_word_count * seeds.count // (2 * get_core_count())
+    max_size = min(max(balanced_size, _MIN_PIECE_MASK_BYTES), _MAX_PIECE_MASK_BYTES)
     word_count = BLOCK_VALUES
-    while word_count > _MIN_PIECE_WORDS and 4 * word_count * seeds.count > _MAX_PIECE_MASK_BYTES:
+    while word_count > _MIN_PIECE_WORDS and 4 * word_count * seeds.count > max_size:
         word_count //= 2
     return word_count
 
@@ -103,7 +109,7 @@ def list_unmasking_routes(services: NodeServices) -> list[web.RouteDef]:
             start, stop = piece
             _add_masks_in_ranges(words[start:stop], job.start + start, job.seeds, job.ranges)
 
-        piece_words = min(_select_piece_words(job.seeds), _MAX_DELEGATED_PIECE_WORDS)
+        piece_words = min(_select_piece_words(job.seeds, len(words)), _MAX_DELEGATED_PIECE_WORDS)
         pieces = split_range(len(words), piece_words)
         await asyncio.to_thread(list, services.compute_pool.map(expand_piece, pieces))
         return await send_bytes(request, words.view(np.uint8).data)
@@ -160,12 +166,14 @@ class PieceQueue:
     ) -> None:
         self._word_offset, self._ranges = word_offset, ranges
         self._words, self._seeds, self._on_block = words, seeds, on_block
-        self._piece_words = _select_piece_words(seeds)
+        self._piece_words = _select_piece_words(seeds, len(words))
         self.pieces = split_range(len(words), self._piece_words)
         self._unclaimed = deque(range(len(self.pieces)))
         self._delegated: set[int] = set()
         self._delivered: deque[tuple[int, NDArray[np.uint32]]] = deque()
         self._missing_counts = Counter(start // BLOCK_VALUES for start, _ in self.pieces)
+        self._complete_blocks: deque[int] = deque()
+        self._consumer_count = 0
         self._lock = threading.Lock()
 
     def _take_piece(self) -> tuple[int, NDArray[np.uint32] | None] | None:
@@ -193,9 +201,23 @@ class PieceQueue:
             block_index = start // BLOCK_VALUES
             with self._lock:
                 self._missing_counts[block_index] -= 1
-                is_block_complete = self._missing_counts[block_index] == 0
-            if is_block_complete:
-                self._on_block(block_index)
+                if self._missing_counts[block_index] > 0:
+                    continue
+                self._complete_blocks.append(block_index)
+                if self._consumer_count == _MAX_CONSUMER_COUNT:
+                    continue
+                self._consumer_count += 1
+            self._consume_blocks()
+
+    def _consume_blocks(self) -> None:
+        """The last consumer returns only when no complete block is left."""
+        while True:
+            with self._lock:
+                if not self._complete_blocks:
+                    self._consumer_count -= 1
+                    return
+                block_index = self._complete_blocks.popleft()
+            self._on_block(block_index)
 
     def delegate_range(self) -> tuple[int, int] | None:
         """Return the next range of words for a peer, or None if too little is left."""
@@ -220,6 +242,7 @@ class PieceQueue:
             self._unclaimed.clear()
             self._delegated.clear()
             self._delivered.clear()
+            self._complete_blocks.clear()
 
 
 async def remove_masks(
@@ -230,7 +253,7 @@ async def remove_masks(
     on_block: Callable[[int], None] = lambda block_index: None,
     word_offset: int = 0,
 ) -> None:
-    """`on_block` runs in a pool thread, as soon as one block of `BLOCK_VALUES` is unmasked.
+    """`on_block` runs in a pool thread, once for each unmasked block of `BLOCK_VALUES`.
 
     `word_offset` is the index of the first of `words` in the vector.
     """
