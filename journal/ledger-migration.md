@@ -35,6 +35,11 @@ upgrade, while 0.3.0 served on with the other two. At the next upgrade, they gav
 
 A ledger is still adopted without that comparison if a majority has ledgers, or if it is an unused `recover` or `restore`.
 
+The same tester then stalled an upgrade that had run without a removed replica: a member lost its disk, and the removed one returned with
+a store that formed no quorum. If only non-members have stores, and none shows a later version, they now copy the ledger. A member's
+store beside a single ledger stays ambiguous, because either disk may be the rolled-back one, so that wait names both choices.
+A log now counts as lost only after three exits of etcd, because one transient exit let a lagging log win.
+
 ## Measured
 
 On a shared 32-core machine with a load average of 50 to 70.

@@ -210,20 +210,25 @@ async def call_released_cluster(nodes, operation):
             await asyncio.sleep(0.2)
 
 
-@pytest.mark.parametrize(("intact_index", "delay_seconds"), [(0, 5), (2, 47)])
+@pytest.mark.parametrize(
+    ("intact_index", "command"),
+    [(0, "sleep 5"), (2, "sleep 47"), (1, "mkdir {marker} && exit 1; sleep 5")],
+    ids=["short_delay", "long_delay", "transient_exit"],
+)
 def test_last_write_survives_a_rolled_back_disk_beside_a_lagging_one(
-    extract_federation, tmp_path, monkeypatch, intact_index, delay_seconds
+    extract_federation, tmp_path, monkeypatch, intact_index, command
 ):
     """The only member with the write starts last, so the other two could elect a leader."""
     deployment = extract_federation(3, 3)
     nodes = list(deployment.cluster.nodes.values())
-    intact, rolled_back = nodes[intact_index], nodes[1]
+    intact, rolled_back = nodes[intact_index], nodes[2 if intact_index == 1 else 1]
     snapshot_path = shutil.copytree(get_etcd_directory(rolled_back), tmp_path / "snapshot")
     asyncio.run(commit_released_record([intact, rolled_back], "secagg/last-write", b"confirmed"))
     shutil.rmtree(get_etcd_directory(rolled_back))
     snapshot_path.rename(get_etcd_directory(rolled_back))
+    command = command.format(marker=tmp_path / "exited")
     (wrapper_path := tmp_path / "delayed-etcd").write_text(
-        f'#!/bin/sh\n[ "$1" = --name={intact.config.name} ] && sleep {delay_seconds}\n'
+        f'#!/bin/sh\n[ "$1" = --name={intact.config.name} ] && {{ {command}; }}\n'
         f'exec {require_etcd()} "$@"\n'
     )
     wrapper_path.chmod(0o755)
@@ -264,8 +269,9 @@ def test_ledger_of_an_earlier_upgrade_does_not_replace_later_stores(extract_fede
             )
 
 
+@pytest.mark.parametrize("loses_disk", [False, True])
 def test_upgrade_completes_without_a_replica_that_the_previous_release_has_removed(
-    extract_federation,
+    extract_federation, loses_disk
 ):
     async def remove_first_replica(gateway):
         for member in await list_members(gateway):
@@ -283,7 +289,11 @@ def test_upgrade_completes_without_a_replica_that_the_previous_release_has_remov
     deployment.cluster.start_nodes("replica-2", "replica-3")
 
     assert_whole_history(deployment)
+    if loses_disk:
+        deployment.cluster.kill_nodes("replica-2")
+        deployment.cluster.wipe_node("replica-2")
     with deployment:
+        assert_whole_history(deployment)
         wait_until(
             lambda: not has_released_store(removed) and open_node_ledger(removed).read_released(),
             "replica-1 has joined",
@@ -316,10 +326,10 @@ def test_export_never_discards_a_version_of_another_ledger(extract_federation):
     ledger, records = open_node_ledger(node), read_all_records(node)
     head = ledger.read_entry(ledger.read_released())
 
-    require_ledger_version(records, head, ["replica-1"])
+    require_ledger_version(records, head)
     del records[get_version_key(HEAD_VERSION)]
-    with pytest.raises(UnavailableError, match=f"lacks version {HEAD_VERSION} of the ledger on"):
-        require_ledger_version(records, head, ["replica-1"])
+    with pytest.raises(UnavailableError, match=f"lack version {HEAD_VERSION} of that ledger"):
+        require_ledger_version(records, head)
 
 
 def test_most_recent_log_on_which_etcd_exits_does_not_block_the_migration(extract_federation):

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from secagg.cluster.migration.guards import Guard
 from secagg.cluster.rebuild_rules import (
     RANDOM_ID_BYTES,
     LedgerSummary,
@@ -46,6 +47,18 @@ def is_current_export(head: Entry, positions: Mapping[str, StorePosition]) -> bo
     )
 
 
+def has_outlived_stores(head: Entry, guards: Mapping[str, Guard]) -> bool:
+    """Whether only removed replicas have stores, none of which shows a later version.
+
+    They are a minority, so the previous release has not served on them alone.
+    """
+    version_count = upgrade_state(head.state).state.head_manifest.version + 1
+    return all(
+        name not in head.members and guard.version_count <= version_count
+        for name, guard in guards.items()
+    )
+
+
 def complete_export(
     entries: Sequence[Entry],
     positions: Mapping[str, StorePosition],
@@ -63,17 +76,9 @@ def complete_export(
     return [*entries[:-1], head]
 
 
-def require_ledger_version(
-    records: Mapping[str, bytes], head: Entry, holder_names: Collection[str]
-) -> None:
+def require_ledger_version(records: Mapping[str, bytes], head: Entry) -> None:
     """Only the operator knows whether a return to the previous release gave up that version."""
     state = upgrade_state(head.state).state
     version = state.head_manifest.version
     if records.get(get_version_key(version)) != state.head:
-        names = ", ".join(sorted(holder_names))
-        raise UnavailableError(
-            f"the store of the previous release lacks version {version} of the ledger on {names}, "
-            "and nothing was changed. If that ledger is outdated, stop its replica, move "
-            "data/ledger out of the node's directory, and start it. To keep that ledger instead, "
-            "stop its replica, and run `secagg coordinator recover` there"
-        )
+        raise UnavailableError(f"the stores lack version {version} of that ledger")

@@ -49,6 +49,7 @@ from secagg.cluster.migration.log_position import read_log_position
 from secagg.cluster.migration.peer_ledgers import (
     StorePosition,
     complete_export,
+    has_outlived_stores,
     is_current_export,
     require_ledger_version,
 )
@@ -63,7 +64,7 @@ from secagg.identity.tls import create_peer_client_context, create_peer_server_c
 from secagg.logs import warn_once
 from secagg.storage.etcd_gateway import EtcdGateway
 from secagg.storage.ledger.chain import select_head
-from secagg.storage.ledger.entry import Entry, EntryId
+from secagg.storage.ledger.entry import Entry
 
 logger = logging.getLogger(__name__)
 
@@ -75,6 +76,8 @@ _SLOW_MEMBER_SECONDS = 5.0
 _ELECTION_FLAGS = ("--heartbeat-interval=100", "--election-timeout=600")
 """Only etcd starts the elections of a migration."""
 _LAGGING_MEMBER_FLAGS = ("--election-timeout=50000", "--initial-election-tick-advance=false")
+_MAX_EXIT_COUNT = 3
+"""Fewer exits may be transient, and the log may be the only one with the last write."""
 _LAGGING_RESTART_SECONDS = 45.0
 """A lagging member restarts before etcd's maximum election timeout, so it never campaigns."""
 
@@ -116,6 +119,9 @@ class ReplicatedMigration:
             StorePosition() if guard.is_new else StorePosition(guard.generation, log_position)
         )
         self._report = MigrationReport(guard, has_log, log_position, position)
+        self._ledger_names: list[str] = []
+        """The peers that had a ledger in the last survey."""
+        self._exit_count = 0
         self._peers = PeerClient(node.config, create_peer_client_context(node))
 
     async def run(self) -> None:
@@ -142,6 +148,13 @@ class ReplicatedMigration:
         await self._peers.close()
 
     def _report_wait(self, reason: str) -> None:
+        if names := ", ".join(self._ledger_names):
+            reason = (
+                f"the ledger of this release on {names} may have later versions than the stores of "
+                "the previous one. To keep it, stop that replica, and run `secagg coordinator "
+                "recover` there. If it is outdated, move its data/ledger elsewhere instead, and "
+                f"restart it. The migration waits, because: {reason}"
+            )
         self._status.set_status(SupervisorState.WAITING, reason)
         warn_once(logger, f"not serving: {reason}")
 
@@ -157,10 +170,12 @@ class ReplicatedMigration:
         while True:
             reports, summaries = await self._survey_peers()
             ledgers = _select_ledgers(summaries)
+            self._ledger_names = sorted(ledgers)
             head = await self._fetch_head(ledgers)
             has_majority = len(ledgers) >= get_majority_size(len(self._replica_names))
             if head is not None and (has_majority or is_recovery_entry(head.header)):
-                return await self._copy_chain(head, ledgers)
+                # A cluster that has moved on is joined with an empty ledger.
+                return await self._copy_chain(head, ledgers) if head.generation == 0 else []
             required_names = self._select_members(reports).union(head.members if head else ())
             if absent_names := sorted(required_names - reports.keys() - summaries.keys()):
                 self._status.set_status(
@@ -170,7 +185,10 @@ class ReplicatedMigration:
                     "good, start its successor from `secagg coordinator replace`",
                 )
                 await asyncio.sleep(_POLL_SECONDS)
-            elif head is not None and is_current_export(head, _get_positions(reports)):
+            elif head is not None and (
+                is_current_export(head, _get_positions(reports))
+                or has_outlived_stores(head, {name: item.guard for name, item in reports.items()})
+            ):
                 return await self._copy_chain(head, ledgers)
             elif entries := await self._run_released_cluster(reports, summaries):
                 return complete_export(entries, _get_positions(reports), ledgers.values())
@@ -184,9 +202,11 @@ class ReplicatedMigration:
         return (await self._peers.fetch_chain_page(ledgers, head.id))[0] if head else None
 
     async def _copy_chain(self, head: Entry, source_names: Collection[str]) -> list[Entry]:
-        """Return a peer's export. A cluster that has moved on is joined with an empty ledger."""
-        entries: list[Entry] = []
-        entry_id: EntryId | None = head.id if head.generation == 0 else None
+        """Return every entry that `head` needs, and then `head`."""
+        entries = [head]
+        for state_id in head.header.state_entry_ids:
+            entries += (await self._peers.fetch_chain_page(source_names, state_id))[:1]
+        entry_id = head.previous
         while entry_id is not None:
             entries += await self._peers.fetch_chain_page(source_names, entry_id)
             entry_id = entries[-1].previous
@@ -242,7 +262,8 @@ class ReplicatedMigration:
                         exit_code = await asyncio.wait_for(process.wait_for_exit(), timeout_seconds)
                     except TimeoutError:
                         continue
-            if exit_code >= 0 and not process.find_environment_failure():
+            self._exit_count += exit_code >= 0 and not process.find_environment_failure()
+            if self._exit_count >= _MAX_EXIT_COUNT:
                 # The directory is damaged or removed, so the next most recent log must campaign.
                 self._report = msgspec.structs.replace(self._report, log_position=(0, 0))
             warn_once(logger, f"etcd exited on the copy with exit_code={exit_code}; see {log_path}")
@@ -261,7 +282,7 @@ class ReplicatedMigration:
                 records = merge_copies(copies)
                 verify_progress(guards, len(self._replica_names), revision, count_versions(records))
                 if records and (head := await self._fetch_head(outdated_ledgers)):
-                    require_ledger_version(records, head, outdated_ledgers)
+                    require_ledger_version(records, head)
                 if not records and files.has_only_initial_blobs(self._node):
                     return create_initial_entries(self._node)
                 names = select_member_names(guards, self._replica_names)
