@@ -448,7 +448,7 @@ class Model:
     def _move_fault(self, state):
         """A faulty replica that runs has copied the released tail and its peers' rejections."""
         has_spare_fault = sum(item.is_faulty for item in state.replicas) < len(self._names) // 2
-        if has_spare_fault and not list_recoveries(state):
+        if has_spare_fault and not (state.is_damaged or list_recoveries(state)):
             yield from self._break_disks(state)
         start = state.entries[state.released].start
         if state.is_damaged or not state.complete >> start & 1:

@@ -94,9 +94,9 @@ MUTATIONS = [
     ("is_group_covered", accept_one_more_unverified_member, Bounds(5, 4, **PLAIN), 131),
     ("compute_next_generation", lambda _: 2, Bounds(3, 5, **PLAIN), 13219),
     ("find_running_generation", select_oldest_start, Bounds(3, 4, **PLAIN), 548),
-    ("list_empty_names", lambda _: [], Bounds(3, 3, 1, **PLAIN), 3293),
+    ("list_empty_names", lambda _: [], Bounds(3, 3, 1, **PLAIN), 4834),
     ("list_recoveries_to_reject", lambda *_: frozenset(), Bounds(3, 3, 1, **PLAIN), 21),
-    ("has_enough_ledgers", lambda *_: True, Bounds(3, 4, 1, **PLAIN, has_all_members=False), 3298),
+    ("has_enough_ledgers", lambda *_: True, Bounds(3, 4, 1, **PLAIN, has_all_members=False), 16061),
     ("list_forked_entries", lambda *_: [], Bounds(3, 5, 2, **PLAIN), 13),
     ("merge_recovery_ids", select_fewest_ids, Bounds(3, 5, 2, **PLAIN), 115),
 ]

@@ -76,6 +76,28 @@ def test_plan_has_the_expected_head_and_members(summaries, expected_head, expect
     assert all(plan.generation > item.id.generation for s in summaries for item in s.headers)
 
 
+@pytest.mark.parametrize(
+    ("own_header", "lost_header"),
+    [
+        pytest.param(create_header(1, 8), create_header(5, 1), id="unused_recovery"),
+        pytest.param(*UNRELATED.headers, create_header(4, 100), id="other_history"),
+    ],
+)
+def test_entry_that_only_a_damaged_disk_ever_held_blocks_no_rebuild(own_header, lost_header):
+    damaged = create_summary(own_header, lost_id=lost_header.id)
+
+    plan = rules.plan_rebuild("abc", {"a": damaged, "b": CURRENT, "c": CURRENT})
+
+    assert (plan.head,) == CURRENT.headers
+
+
+def test_lost_first_entry_of_a_generation_blocks_the_rebuild():
+    headers = (create_header(1, 9), create_header(2, 0))
+    summary = create_summary(*headers, lost_id=create_header(2, 1).id)
+
+    assert "knows as released" in rules.plan_rebuild("abc", dict.fromkeys("abc", summary))
+
+
 def test_successor_of_a_recovery_on_a_single_replica_is_no_recovery():
     headers = [create_header(5, offset, recovery_ids=(ORIGIN, RECOVERY)) for offset in (1, 2)]
 

@@ -233,6 +233,24 @@ def has_enough_ledgers(summaries: Mapping[str, LedgerSummary], replica_count: in
     return len(summaries) == replica_count or ledger_count >= get_majority_size(replica_count)
 
 
+def has_lost_successor(
+    head: EntryHeader, summary: LedgerSummary, summaries: Collection[LedgerSummary]
+) -> bool:
+    """Whether `summary` names a released entry after `head`, of which no disk has a copy.
+
+    One disk alone may name an entry of another history, or an unused recovery entry. The latter has
+    offset 1, and its generation has no start entry.
+    """
+    lost_id, own_head = summary.lost_id, select_head(summary.headers)
+    if lost_id is None or lost_id <= head.id or (own_head and not knows_recoveries(head, own_head)):
+        return False
+    return lost_id.offset > 1 or any(
+        header.is_start and header.id.generation == lost_id.generation
+        for item in summaries
+        for header in item.headers
+    )
+
+
 def compute_next_generation(summaries: Collection[LedgerSummary]) -> int:
     generations = (header.id.generation for item in summaries for header in item.headers)
     return 1 + max(generations, default=0)
@@ -281,7 +299,7 @@ def plan_rebuild(
     if not (is_recovered or has_enough_ledgers(summaries, len(replica_names))):
         return describe_wait("an absent replica may hold a later history", ABSENCE_REMEDY)
     for name, summary in sorted(summaries.items()):
-        if summary.lost_id and summary.lost_id > head.id and not is_recovered:
+        if has_lost_successor(head, summary, values) and not is_recovered:
             cause = f"no replica has the entry {summary.lost_id}, which {name} knows as released"
             return describe_wait(cause, LOSS_REMEDY)
 

@@ -2,6 +2,7 @@
 
 import random
 
+from secagg.coordinator.ledger.members import MAX_LAG_SECONDS
 from secagg.errors import SecaggError
 from tests.deterministic import faults
 from tests.deterministic.checker import require
@@ -176,8 +177,9 @@ def run_lost_replicas(world):
             FOREVER_SECONDS,
         )
         # The first version may have been acknowledged before the fault.
-        version = world.checker.head_version + 2
+        version, end_time = world.checker.head_version + 2, world.now + 15.0
         world.run_for(15.0, lambda version=version: world.checker.head_version >= version)
+        world.run_for(min(MAX_LAG_SECONDS, end_time - world.now))  # A silent one may only be late.
     for _ in range(generator.randint(1, 4)):
         if generator.random() < 0.4:
             _draw_step_crash(world, 8)
