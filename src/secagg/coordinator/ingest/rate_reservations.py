@@ -23,6 +23,10 @@ class RateReservations:
         self._reservations = [item for item in self._reservations if item.ends_at > now]
         return sum(item.rate for item in self._reservations)
 
+    def has_capacity(self, rate: int, node_rate: float, now: float) -> bool:
+        """Whether one more transfer brings the reserved rate nearer to `node_rate`."""
+        return self.get_rate(now) + min(rate, _MAX_RATE_FRACTION * node_rate) / 2 < node_rate
+
     def get_size(self, now: float, end_time: float) -> float:
         """Return the bytes that the started transfers move from `now` to `end_time`."""
         return sum(

@@ -58,7 +58,7 @@ class UploadPacer:
         if now < self._started_at + _ARRIVAL_SECONDS:
             return False
         required_rate = self._get_required_rate(waiting_size, now)
-        return self._reservations.get_rate(now) < required_rate
+        return self._reservations.has_capacity(rate, required_rate, now)
 
     def has_slack(self, size: int, rate: int, delay_seconds: float) -> bool:
         """Whether an upload that starts this much later ends in time even at half of `rate`."""
