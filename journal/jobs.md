@@ -60,4 +60,4 @@ Presence is kept for each job, because a site subscribes to only some. One WebSo
 
 ## Not built
 
-The joint draw, a site's upload queue, availability windows, `trainer_version`, a job label in the metrics and the dashboard, and the storage archive.
+The joint draw, a site's upload queue, availability windows, `trainer_version`, each job's counters in the metrics, a job selector in the dashboard, and the storage archive.

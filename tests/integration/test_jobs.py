@@ -13,6 +13,7 @@ from tests.integration.test_corrupt_state import recover, wait_for_whole_ledgers
 from tests.integration.test_status_records import copy_directory
 from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.ledger_files import destroy_files, find_entry_paths
+from tests.support.monitoring import fetch_page
 from tests.support.replica_group import wait_until
 
 JOB = "second"
@@ -117,6 +118,8 @@ def test_one_jobs_versions_are_discarded_only_on_request(create_deployment, tmp_
     create_job(deployment)
     start_sites(deployment)
     train_jobs(deployment, {DEFAULT_JOB: 1, JOB: 3})
+    series = 'secagg_job_head_version{job_name="second"} 3.0'
+    wait_until(lambda: series in fetch_page(node, "/metrics")[1], "the metrics name the job")
     deployment.stop_sites(*deployment.site_ids)
     stop_cluster(deployment)
 

@@ -5,7 +5,8 @@ Nothing here runs on the upload or commit path, and no label identifies a site o
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from operator import attrgetter
 from typing import NoReturn
 
 from aiohttp import web
@@ -144,6 +145,7 @@ class CoreMetrics:
         yield create_gauge("degraded", "1 if this node counts as lost.", is_degraded)
         if self._follower.state is not None:
             yield from _list_state_gauges(self._follower.state)
+            yield from _list_job_gauges(self._follower.links.states)
 
 
 def _list_verdict_gauges(problems: tuple[Problem, ...]) -> Iterator[Metric]:
@@ -180,6 +182,24 @@ def _list_state_gauges(state: ClusterState) -> Iterator[Metric]:
         yield create_gauge(
             "attempt_deadline_timestamp_seconds", "Deadline of the open attempt.", attempt.deadline
         )
+
+
+def _list_job_gauges(states: Mapping[str, ClusterState]) -> Iterator[Metric]:
+    """The label is not `job`, which Prometheus sets to the name of its scrape job."""
+    for name, description, attribute in (
+        ("head_version", "The newest version of each job.", "head_manifest.version"),
+        (
+            "head_published_timestamp_seconds",
+            "When it was published.",
+            "head_manifest.published_at",
+        ),
+        ("head_survivors", "Sites in its average.", "head_manifest.survivor_count"),
+        ("consecutive_aborts", "Aborted attempts since that version.", "abort_count"),
+        ("paused", "1 if the job is paused.", "settings.paused"),
+    ):
+        get_value = attrgetter(attribute)
+        values = {job: get_value(state) for job, state in states.items() if not state.is_archived}
+        yield create_labelled_gauge(f"job_{name}", description, "job_name", values)
 
 
 def _list_status_gauges(status: ClusterStatus | None) -> Iterator[Metric]:
