@@ -216,9 +216,8 @@ class NodeDirectory(CredentialDirectory):
     def ledger_directory(self) -> Path:
         return self.data_directory / "ledger"
 
-    @property
-    def catch_up_directory(self) -> Path:
-        return self.data_directory / "catch-ups"
+    def get_catch_up_directory(self, job: str = DEFAULT_JOB) -> Path:
+        return self.get_job_directory(job) / "catch-ups"
 
     @property
     def staging_directory(self) -> Path:

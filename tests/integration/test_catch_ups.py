@@ -52,7 +52,7 @@ def assert_nodes_serve_one_exact_catch_up(deployment):
     [catch_up] = {decode(fetch_body(deployment, index, path), CatchUp) for index in range(3)}
     delta_path = f"{path}/{catch_up.delta.digest.hex()}"
     base = Model(fetch_body(deployment, 0, "/v1/versions/1/model"))
-    directory = deployment.cluster.nodes["replica-1"].catch_up_directory
+    directory = deployment.cluster.nodes["replica-1"].get_catch_up_directory()
     (directory / "5" / catch_up.delta.digest.hex()).write_bytes(bytes(catch_up.delta.size))
 
     async def fetch_despite_corruption():

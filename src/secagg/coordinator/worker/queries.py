@@ -65,7 +65,10 @@ class QueryHandlers:
         self._models = ModelReader(services)
         self._roster_deltas = RosterDeltaCache(self._catalog, services.blobs.federation_blobs)
         self._catch_ups = CatchUpCache(
-            services.blobs, self._catalog, services.follower, services.job_directory / "catch-ups"
+            services.blobs,
+            self._catalog,
+            services.follower,
+            services.directory.get_catch_up_directory(services.job),
         )
 
     def list_routes(self) -> list[web.RouteDef]:
