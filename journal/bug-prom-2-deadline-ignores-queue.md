@@ -9,6 +9,8 @@
 - **Cost:** In the main job, a fast site's deadline moves from 562 to 277 s after the opening. Nodes that need more than half
   of the window for the sample's uploads, or have under 100 Mbit/s in all, cut off the end of the queue until those sites
   have doubled their reserves.
-- **Open:** That remainder, which `test_first_uploads_fit_the_window_on_slow_nodes` shows in a model of the queue, as an expected failure.
-  Before the first uploads, neither a site nor the leader knows the nodes' capacity. Only a reserve of the whole window would cover every
-  node, and it leaves no time to train. No further fix was built.
+- **The remainder:** Before the first uploads, nobody knows the nodes' capacity. The status now carries the leader's last measurement, which a site reserves
+  even beyond half of the window. Without one, it assumes 10 Mbit/s, and keeps an eighth of its slack for training.
+  `test_first_uploads_fit_the_window_on_slow_nodes` shows both in a model of the queue; no run with slow real nodes was made.
+- **Its cost:** In a model's first round, `context.deadline` of the main job is about 70 s after the download. A later trainer is still counted.
+  Uploads that need more than seven eighths of the window do not fit.

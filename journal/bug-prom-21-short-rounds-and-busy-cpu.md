@@ -1,7 +1,5 @@
 # PROM-21: Short rounds or a busy CPU cost live sites or an attempt
 
-The busy CPU's budget is fixed. The short rounds are open.
-
 - **Found by:** Runs of `benchmarks/fault_matrix.py`, and a review of their results, run by a model.
 - **Symptom:** On a loaded machine, 616 of 626 cases passed; the failures passed on an idle one. The matrix has never
   passed whole. Separately, a node whose CPU another program fills admitted only 14 MB/s for each worker.
@@ -22,9 +20,14 @@ The busy CPU's budget is fixed. The short rounds are open.
 - **Cause:** One failure of the matrix was [PROM-41](bug-prom-41-checkpoints-wait-for-lost-leader.md). In the deterministic simulation, 2 of 40 runs with
   a lasting fault of one replica still fail in rounds of 8 s: a hung process of the leader, and a leader without a path to the sites. The
   upload window is 4.8 s and a failover may take 4 s, because the liveness timeout is at least 2 s.
-- **Options, none built:** A higher minimum for `round_seconds` would refuse stored settings. A deadline that a failover extends would break the bound
+- **Options not built:** A higher minimum for `round_seconds` would refuse stored settings. A deadline that a failover extends would break the bound
   on a round. A shorter liveness timeout would take every retransmission for a failure.
-- **Test:** `tests/deterministic/test_short_rounds.py`, an expected failure.
+- **Fix:** Four waits did not shrink with the round. With eight degradations of the leader and of a follower of three, 16 of 128 runs failed.
+  A confirmation of at most an eighth of the round left 2 of 128. Those needed a setup phase of at least 0.8 liveness timeouts, and a shorter grace for a node
+  that alone has lost the leader. A silent process also counts as missing before its link is dropped. Then none of 160 failed.
+- **Test:** `tests/deterministic/test_short_rounds.py`.
+- **Cost:** In a round under 20 s, two slow probes give a verdict. A connected but silent site holds a setup phase of an 8 s round for 1.6 instead of 0.96 s.
+  A round that needs most of its window without a fault still has no time for a failover.
 
 ## The whole matrix at 467d6fd
 

@@ -5,11 +5,11 @@
   the probe's limit to 2.5 to 5 times.
 - **Fix:** `overload` has both versions again, keeps the tighter time limit for the first, and is back in `SEED_COUNTS`. Seeds 0 to 3
   pass. The first links are the kind `severe_overload`.
-- **Open:** `severe_overload` fails with seeds 1 to 3. None loses an attempt or a site, but a replica counts as lost for 11 to 17 s,
-  "because it does not commit its uploads". In the two seeds that were traced, its peers had fallen below `Workload.flow_rate`, so
-  `shares_overload` was false, while its own link was still full. Throughput excuses a late checkpoint only from 20 MB/s.
-- **Why the checkpoint is late:** In seed 3, the node hedged its copy after 0.5 s, so two copies of 1 MB shared its full link for 51 s.
-- **Not tried again:** Excusing it by any throughput. [overload-verdicts.md](overload-verdicts.md) rejected that, because a node that
-  receives uploads and reaches no peer would stay until the deadline, which costs more.
-- **Test:** `test_severe_overload_causes_no_verdict` in `tests/deterministic/test_schedules.py`, a strict expected failure over four seeds. Any other violation fails it.
+- **The remainder:** `severe_overload` failed with two or three of four seeds: a replica counted as lost for 11 to 17 s. Each fix uncovered the next cause.
+  1. A checkpoint was late, because two copies of 1 MB shared a full link for 51 s. It now counts as late only while no blob is being copied.
+     The probes and the stalled replication judge the link instead, so a node that reaches no peer is still found.
+  2. A node subtracted each whole probe from its traffic, although a full link had sent a twentieth of it. A saturated node reported 13 kB/s of at least 84.
+  3. A node counted its blobs when they entered a buffer, and so looked idle while that drained. Their receivers now count them.
+  4. The probes take up to half of a link that barely passes them, so half of one flow's rate counts as busy.
+- **Test:** `test_severe_overload_causes_no_verdict` in `tests/deterministic/test_schedules.py`. Seeds 0 to 5 pass.
 - **Cost:** About 100 s of one core in the test suite.

@@ -41,7 +41,7 @@ The first two differ by less than the noise. The third is why only distant repli
 - *Count a replica that has only the delta.* Rejected: if its base were corrupt, the leader's disk would hold the only copy. A replica counts after it has
   rebuilt, verified and fsynced the model, so P1's argument is unchanged.
 - *Distance from the probes' latency.* My first plan. It includes the scheduling delay of two event loops, and only cores probe, while workers also
-  fetch. The kernel's `tcpi_min_rtt` of the existing links has neither fault. It does not see through a TCP proxy.
+  fetch. The kernel's `tcpi_min_rtt` of the existing links has neither fault. It does not see through a TCP proxy, so [pings](#scenario-files) have replaced it.
 
 Two timeouts also assumed 100 MB/s: the hedge, and the wait for another process's download. With them, a follower would have fetched the whole model
 while its pull was running. They assume 15 MB/s if the preferred peer is distant.
@@ -60,9 +60,24 @@ measurement. The maximum would have let one failover shorten the slow sites' win
   rate measurement, which adds a calculated 0.2. A simulated day of the probes' requests, at 600 bytes of overhead each, gives under 0.5.
 
 - *Subtracting round trips from the short probe alone* was rejected on paper: at 150 ms, any link above about 1 Mbps would pass.
-- *Judging nodes only by what they commit* was not built or compared. An idle node commits nothing, so it would need the probes to return.
+- [judging-by-commits.md](judging-by-commits.md) has the later schedule of idle probes, and a design without probes.
 - The short probe's duration on a lossy path varies by several round trips. "Within a factor of two" would have repeated the large probe, so the comparison allows
   the same 12 round trips.
+
+## Scenario files
+
+Network namespaces need root or user namespaces, and this kernel has no `netem`. So the simulator's proxy between replicas models each path: delay, a shared
+rate, and a congestion window for each connection, whose rate under loss is within 25% of the formula above. With 20M parameters and the paths above, it
+gave publications of 3.2 to 4.1 s in most rounds, against 3.4 to 4.7 s with a router. `alliance-regions-small.toml` and a wiped replica then showed four faults:
+
+| Fault | Fix | Gain |
+| --- | --- | --- |
+| The proxy hid the distance from the kernel, so every blob used one connection. | WebSocket pings on the links. The smallest of 64 counts, so load must last for many minutes to look like distance. | With the next: publication from 5.5–11.4 to 4.2–6.3 s, 2 live sites cut off to none, and 9 to no late uploads after the loss |
+| Mirrors used one connection, and timed out. | Their uploads are divided among a blob's connections, and their recovery uses ranges. | Measured only together |
+| The repair of a rejoined replica took most of its path with 8 blobs on 17 connections each. A checkpoint for it waited for the hedge, and was about 9 s late. | A repair pauses while its node pulls a blob. | GAIN |
+| The proxy found each connection's owner in a thread, which waited seconds for the GIL. | It scans on its own thread. | Stalls of 17 to 21 s, which looked like the previous fault |
+
+The proxy has one thread. With 0.15 of a core, on a machine whose tests shared its session, a publication took 26 s.
 
 ## Load balancer
 
