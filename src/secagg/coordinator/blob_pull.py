@@ -5,6 +5,7 @@ It rebuilds a model from its delta if it has an intact base. Either way, it conf
 verified files are durable, so a pull counts toward a majority exactly as a received copy does.
 """
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable
@@ -12,7 +13,7 @@ from typing import Annotated
 
 import msgspec
 
-from secagg.concurrency import run_in_thread_to_completion
+from secagg.concurrency import get_monotonic_time, run_in_thread_to_completion
 from secagg.coordinator.distances import MAX_STREAM_COUNT
 from secagg.errors import ProtocolError
 from secagg.protocol.vector.delta import apply_delta
@@ -29,6 +30,7 @@ STORED_MARKER = b"!"
 _PULL_LOCK = BlobRef(attempt=0, digest=bytes(DIGEST_BYTES), size=0)
 """No blob has this digest. Its lock tells the node's other processes that a pull is running."""
 _MAX_REPAIR_PAUSE_SECONDS = 10.0
+_POLL_SECONDS = 0.1
 
 
 class DerivedModel(Document, frozen=True):
@@ -67,9 +69,11 @@ def announce_pull(store: BlobStore) -> contextlib.AbstractAsyncContextManager[No
 
 async def wait_for_pulls(store: BlobStore) -> None:
     """A commit awaits each pull, and a repair's many connections would take most of the path."""
-    if store.is_blob_locked(_PULL_LOCK):
-        async with store.lock_blob(_PULL_LOCK, _MAX_REPAIR_PAUSE_SECONDS):
-            pass
+    resume_at = get_monotonic_time() + _MAX_REPAIR_PAUSE_SECONDS
+    while get_monotonic_time() < resume_at:
+        if not await asyncio.to_thread(store.is_blob_locked, _PULL_LOCK):
+            return
+        await asyncio.sleep(_POLL_SECONDS)
 
 
 async def store_pulled_blobs(

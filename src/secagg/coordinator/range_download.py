@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Awaitable, Callable
 
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import Endpoint
@@ -24,6 +24,7 @@ async def iterate_ranges(
     offset: int = 0,
     stream_count: int,
     timeout_seconds: float,
+    before_range: Callable[[], Awaitable[None]] | None = None,
 ) -> AsyncGenerator[list[bytes], None]:
     """Yield the bytes from `offset` to `size`, in batches of all ranges that are complete.
 
@@ -33,6 +34,8 @@ async def iterate_ranges(
 
     async def download_range(start: int, stop: int) -> bytes:
         async with streams:
+            if before_range is not None:
+                await before_range()
             body = await client.request(
                 endpoint,
                 "GET",

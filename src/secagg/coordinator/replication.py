@@ -287,11 +287,11 @@ class BlobReplicator:
     ) -> None:
         async def report_progress() -> None:
             has_response.set()
-            if not is_urgent:
-                await wait_for_pulls(self.federation_blobs.local)
 
         if (stream_count := self._peers.distances.get_stream_count(node.name)) > 1:
-            return await self._fetch_ranges(node, blob, stream_count, report_progress)
+            return await self._fetch_ranges(
+                node, blob, stream_count, report_progress, is_urgent=is_urgent
+            )
         async with self.client.open_response(
             self._peers.get_worker_endpoint(node),
             "GET",
@@ -307,18 +307,25 @@ class BlobReplicator:
         blob: BlobRef,
         stream_count: int,
         report_progress: Callable[[], Awaitable[None]],
+        *,
+        is_urgent: bool = True,
     ) -> None:
         async def iterate_reported_batches() -> AsyncIterator[Sequence[BytesLike]]:
             async for batch in batches:
                 await report_progress()
                 yield batch
 
-        async with contextlib.aclosing(self._iterate_ranges(node, blob, stream_count)) as batches:
+        batches = self._iterate_ranges(node, blob, stream_count, is_urgent=is_urgent)
+        async with contextlib.aclosing(batches):
             await self._write_batches(blob.attempt, blob.digest, iterate_reported_batches())
 
     def _iterate_ranges(
-        self, node: NodeAddress, blob: BlobRef, stream_count: int
+        self, node: NodeAddress, blob: BlobRef, stream_count: int, *, is_urgent: bool = True
     ) -> AsyncGenerator[list[bytes], None]:
+        async def yield_to_pulls() -> None:
+            store = self.federation_blobs.local
+            await asyncio.shield(self._start_once(wait_for_pulls, lambda: wait_for_pulls(store)))
+
         return iterate_ranges(
             self.client,
             self._peers.get_worker_endpoint(node),
@@ -326,6 +333,7 @@ class BlobReplicator:
             size=blob.size,
             stream_count=stream_count,
             timeout_seconds=_STALL_SECONDS,
+            before_range=None if is_urgent else yield_to_pulls,
         )
 
     async def receive_blob(
