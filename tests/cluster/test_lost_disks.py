@@ -121,6 +121,7 @@ def test_two_rolled_back_disks_wait_for_the_operator(replicas, evidence):
     *restored, lagging = replicas
     start_replicas(*replicas)
     restored[0].write_value("earlier", b"1")
+    find_entry_paths(lagging, "earlier")
     if evidence == "file_copy":
         lagging.kill()
     for replica in restored:

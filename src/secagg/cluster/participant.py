@@ -142,13 +142,18 @@ class Participant:
             if report.has_leader and report.start
         }
         summary = await self._exchange.create_summary() if starts else LedgerSummary()
-        for name, start in starts.items():
+        for start in dict.fromkeys(starts.values()):
             recovery_ids = rebuild_rules.list_recoveries_to_reject(start, summary)
-            if not recovery_ids <= self._disk.rejected_ids and await self._peers.request_all(
-                [name], RejectRequest(recovery_ids), type(None), CONNECTION_TIMEOUT_SECONDS
+            if recovery_ids <= self._disk.rejected_ids:
+                continue
+            # All are asked at once, because the failure of one may end their majority.
+            names = [name for name, item in starts.items() if item == start]
+            if replies := await self._peers.request_all(
+                names, RejectRequest(recovery_ids), type(None), CONNECTION_TIMEOUT_SECONDS
             ):
                 logger.warning(
-                    "the recovery on this disk is rejected: %s is in a serving majority", name
+                    "the recovery on this disk is rejected: %s is in a serving majority",
+                    min(replies),
                 )
                 await asyncio.to_thread(self._disk.add_rejections, recovery_ids)
 

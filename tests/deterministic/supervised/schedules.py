@@ -207,8 +207,12 @@ def run_rejected_recovery(world):
     node.take_snapshot()
     procedures.wait_for_next_version(world)
     node.isolated_until = 0.0
-    crash = StepCrash(world, generator.randrange(40), generator.choice(STEP_FAULTS))
+    steps = []
+    world.on_step = lambda host, step: steps.append(step)
     node.start_service()
+    # A majority that fails before it is reached has not met the recovery.
+    require(world.run_for(30, lambda: "receive RejectRequest" in steps), "liveness: no rejection")
+    crash = StepCrash(world, generator.randrange(30), generator.choice(STEP_FAULTS))
     procedures.wait_until_healed(world)
     crash.disarm()
     injector.inject_fault(node_faults.roll_back_disk, node, 0.5)

@@ -197,6 +197,26 @@ def test_disk_that_was_full_during_its_join_counts_as_intact_once_it_votes(monke
         procedures.wait_until_healed(world, timeout_seconds=30)
 
 
+def test_recovery_is_rejected_although_a_replica_fails_before_it_records_that():
+    def fail_first_receiver(host, step):
+        if step == "receive RejectRequest":
+            world.on_step = lambda host, step: None
+            faults.lose_power(world, host, 0.5)
+
+    with open_idle_world() as (world, (*_, node)):
+        procedures.stop_replica(world, node)
+        node.isolate(1000)
+        assert world.run_command(node, "coordinator", "recover", node.directory.path, "--yes")
+        confirm_command(world)
+        node.isolated_until, world.on_step = 0.0, fail_first_receiver
+
+        node.start_service()
+
+        world.run_for(OBSERVATION_SECONDS)
+        procedures.wait_until_healed(world)
+        confirm_command(world)
+
+
 def test_rejoin_uses_a_new_member_id():
     with open_idle_world() as (world, (_, restarted, _)):
         faults.crash(world, restarted, 0.5)
