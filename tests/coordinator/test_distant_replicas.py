@@ -239,3 +239,19 @@ def test_repair_pauses_while_the_node_pulls_a_blob(tmp_path):
             assert stores[0].read_blob(0, BASE_BLOB.digest) == BASE
 
     asyncio.run(check())
+
+
+def test_replica_that_has_just_returned_follows_a_more_distant_one(monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr("secagg.coordinator.peers.get_monotonic_time", lambda: clock.now)
+    replicas = [SimpleNamespace(name=name) for name in "abc"]
+    peers = Peers(SimpleNamespace(name="a", replicas=replicas), None)
+    peers.distances.set_round_trip_seconds("c", 0.15)
+    peers.unreachable_names.add("b")
+
+    for name in "bc":
+        peers.mark_reachable(name)
+
+    assert [node.name for node in peers.list_replicas()] == ["a", "c", "b"]
+    clock.now = 61.0
+    assert [node.name for node in peers.list_replicas()] == ["a", "b", "c"]

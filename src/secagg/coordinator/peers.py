@@ -3,12 +3,16 @@
 from collections.abc import Sequence
 from functools import cached_property
 
+from secagg.concurrency import get_monotonic_time
 from secagg.configuration import NodeAddress, NodeConfig
 from secagg.coordinator.distances import Distances
 from secagg.protocol.health import Degradations
 from secagg.protocol.messages import Endpoint
 from secagg.transport.client import HttpClient, LocalEndpoint
 from secagg.transport.listeners import resolve_local_host
+
+_CATCH_UP_SECONDS = 60.0
+"""A replica that has just returned may fill its link with the models that it lacks."""
 
 
 class Peers:
@@ -23,6 +27,15 @@ class Peers:
         self.unreachable_names: set[str] = set()
         """The other replicas to which this process's link has failed. A new leader still lists
         such a replica until its own timeout."""
+        self._caught_up_at: dict[str, float] = {}
+
+    def mark_reachable(self, name: str) -> None:
+        if name in self.unreachable_names:
+            self.unreachable_names.remove(name)
+            self._caught_up_at[name] = get_monotonic_time() + _CATCH_UP_SECONDS
+
+    def _is_catching_up(self, name: str) -> bool:
+        return name in self._caught_up_at and get_monotonic_time() < self._caught_up_at[name]
 
     @property
     def connected_nodes(self) -> list[NodeAddress]:
@@ -49,7 +62,7 @@ class Peers:
     def list_replicas(self) -> list[NodeAddress]:
         """In this order: this node, the leader, connected, other, degraded, unreachable ones.
 
-        Within each group, the nearest comes first.
+        Within each group, the nearest comes first, and one that has just returned comes last.
         """
         connected_names = {node.name for node in self.connected_nodes}
         replicas = self.config.replicas
@@ -63,6 +76,7 @@ class Peers:
                 node.name != self.config.name,
                 node.name != self.leader_name,
                 node.name not in connected_names,
+                self._is_catching_up(node.name),
                 self.distances.get_round_trip_seconds(node.name),
             ),
         )

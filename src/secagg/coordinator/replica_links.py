@@ -323,7 +323,7 @@ class ReplicaLinks:
     def _apply_update(self, link: _Link, update: LeaderUpdate) -> None:
         link.should_send.set()
         link.interval_seconds = update.interval_seconds
-        self._peers.unreachable_names.discard(link.replica.name)
+        self._peers.mark_reachable(link.replica.name)
         if not self.is_worker:
             self.silent_names.discard(link.replica.name)
         elif update.silent_names is not None:
