@@ -249,7 +249,7 @@ def test_site_that_keeps_moving_extends_a_setup_phase_once(phase):
 @pytest.mark.parametrize(
     ("departure", "is_new_link_suspended", "reported_at", "expected_time"),
     [
-        (Departure.CLOSED, False, 5.0, 11.0),
+        (Departure.CLOSED, False, 5.0, 8.0),
         (Departure.LOST, False, 5.0, 11.0),
         (Departure.LOST, True, 5.0, 19.0),
         (Departure.MOVED, False, 5.0, 13.5),
@@ -272,7 +272,7 @@ def test_late_report_of_a_completed_move_starts_no_failover(
 
 @pytest.mark.parametrize(
     ("departure", "expected_time"),
-    [(Departure.CLOSED, 9.0), (Departure.RESET, 9.0), (Departure.ABANDONED, 20.0)],
+    [(Departure.CLOSED, 8.0), (Departure.RESET, 8.0), (Departure.ABANDONED, 20.0)],
 )
 def test_late_loss_of_a_replaced_session_starts_no_failover(departure, expected_time):
     presence = create_presence(Phase.UPLOAD)

@@ -196,6 +196,7 @@ class Presence:
         suspended_at = self._get_suspended_at(index)
         link_suspended_at = self._suspended_at_by_link.get(link, _NEVER)
         replacement = self._ended_replacements.pop(index, None)
+        absent_seconds = 0.0
         if (
             replacement is not None
             and (departure is Departure.MOVED or replacement.departure in _SITE_ENDED_DEPARTURES)
@@ -206,10 +207,13 @@ class Presence:
             is_broken = replacement.departure in _BROKEN_DEPARTURES
             departure = replacement.departure if is_broken else Departure.RESET
             silent_seconds = 0.0
+            if replacement.departure in _SITE_ENDED_DEPARTURES:
+                absent_seconds = now - replacement.ended_at
             link_suspended_at = replacement.suspended_at
             suspended_at = max(self._all_suspended_at, link_suspended_at)
-        expires_at = now + self._get_lease_seconds(departure, silent_seconds, now)
-        lease = self._leases[index] = _Lease(now, expires_at)
+        seconds = self._get_lease_seconds(departure, silent_seconds, now)
+        # Half remains in any case, because the order of two nodes' reports may mislead.
+        lease = self._leases[index] = _Lease(now, now + max(seconds - absent_seconds, seconds / 2))
         if departure is Departure.MOVED:
             # Nobody uploads during these phases, so a site that keeps moving extends each once.
             if index not in self._moved_sites:
