@@ -5,12 +5,17 @@ import shutil
 import sqlite3
 
 import pytest
+from msgspec.structs import replace
 
 from secagg.cluster.migration.files import get_sqlite_path
 from secagg.cluster.migration.single_replica import migrate_single_replica
 from secagg.configuration import Genesis
+from secagg.errors import ConfigurationError
 from secagg.protocol.rounds.state import ClusterState, get_roster_key, get_version_key
 from secagg.protocol.wire import create_blob_ref, decode, encode
+from secagg.storage.ledger.chain import select_head
+from secagg.storage.ledger.directory import open_node_ledger
+from secagg.storage.ledger.entry import create_successor
 from tests.integration.base_case import ALL_SITES
 from tests.support.commands import read_json_output, run_command
 from tests.support.directories import hash_files
@@ -64,6 +69,19 @@ def test_initial_store_does_not_replace_the_ledger(tmp_path, has_records):
         assert read_stored_state(node) == expected_content[0]
 
     assert read_content(node) == expected_content
+
+
+def test_store_does_not_replace_a_ledger_with_further_jobs(tmp_path):
+    node = extract_replica(tmp_path)
+    migrate_single_replica(node)
+    ledger, state = open_node_ledger(node), read_stored_state(node)
+    head = ledger.read_entry(select_head(ledger.read_headers().values()).id)
+    state = replace(state, job_names=("default", "second"))
+    ledger.write_entries([create_successor(head, encode(state))])
+    restore_archived_store(node)
+
+    with pytest.raises(ConfigurationError, match=r"lacks the job\(s\) second"):
+        migrate_single_replica(node)
 
 
 def train_one_version(deployment):

@@ -18,7 +18,7 @@ from secagg.cluster.rebuild_rules import (
     merge_recovery_ids,
 )
 from secagg.errors import UnavailableError
-from secagg.protocol.rounds.state import get_version_key
+from secagg.protocol.rounds.state import ClusterState, get_version_key
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.ledger.entry import Entry
 
@@ -76,9 +76,15 @@ def complete_export(
     return [*entries[:-1], head]
 
 
+def describe_missing_data(records: Mapping[str, bytes], state: ClusterState) -> str | None:
+    """Name what a ledger with the newest `state` would lose if `records` replaced it."""
+    if other_jobs := state.job_names[1:]:
+        return f"the job(s) {', '.join(other_jobs)}"
+    version = state.head_manifest.version
+    return None if records.get(get_version_key(version)) == state.head else f"version {version}"
+
+
 def require_ledger_version(records: Mapping[str, bytes], head: Entry) -> None:
     """Only the operator knows whether a return to the previous release gave up that version."""
-    state = upgrade_state(head.state).state
-    version = state.head_manifest.version
-    if records.get(get_version_key(version)) != state.head:
-        raise UnavailableError(f"the stores lack version {version} of that ledger")
+    if missing := describe_missing_data(records, upgrade_state(head.state).state):
+        raise UnavailableError(f"the stores lack {missing} of that ledger")

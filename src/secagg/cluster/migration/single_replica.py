@@ -9,10 +9,11 @@ from secagg.cluster.migration.export import (
     create_initial_entries,
     merge_copies,
 )
+from secagg.cluster.migration.peer_ledgers import describe_missing_data
 from secagg.cluster.migration.sqlite_reader import read_sqlite_copies
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
-from secagg.protocol.rounds.state import ClusterState, get_version_key
+from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.ledger.chain import select_head
 from secagg.storage.ledger.directory import open_node_ledger
@@ -76,11 +77,10 @@ def _read_ledger_state(node: NodeDirectory) -> ClusterState | None:
 
 def _require_version(node: NodeDirectory, records: dict[str, bytes], state: ClusterState) -> None:
     """Only the operator knows whether a return to the previous release gave up that version."""
-    version = state.head_manifest.version
-    if records.get(get_version_key(version)) != state.head:
+    if missing := describe_missing_data(records, state):
         sqlite_path = files.get_sqlite_path(node)
         raise ConfigurationError(
-            f"{sqlite_path} of the previous release lacks version {version} of "
+            f"{sqlite_path} of the previous release lacks {missing} of "
             f"{node.ledger_directory}, and nothing was changed. Stop this replica, move the one "
             "that is outdated out of the node's directory, and start it"
         )
