@@ -38,7 +38,7 @@ Degradations = dict[str, str]
 """The cause by node name."""
 
 
-class HealthReport(Document, frozen=True, kw_only=True):
+class HealthReport(Document, frozen=True, kw_only=True, omit_defaults=True):
     """One process's measurements. Rates are in bytes a second. Only a core runs probes."""
 
     received_rate: float = 0.0
