@@ -73,6 +73,7 @@ class Driver:
             self.leader.presence.expect_unreported_sites(self._get_time())
         self._lease_ends: dict[int, float] = {}
         self._leases_read_at = -math.inf
+        self._has_presence_changed = False
         self._is_end_distant = False
         self._changes: deque[_Submission] = deque()
         self._publication: Publication | None = None
@@ -177,11 +178,13 @@ class Driver:
                     self.leader.set_staged(link.name, event.index, event.staged_run)
                 elif event.departure is not None:
                     logger.debug("site index=%d departed: %s", event.index, event.departure)
+                    self._has_presence_changed = True
                     presence.disconnect_site(
                         link.name, event.index, event.departure, now, event.silent_seconds
                     )
                     self.leader.processes.set_processes(link.name, event.index, ())
                 else:
+                    self._has_presence_changed = True
                     presence.connect_site(link.name, event.index, now)
                     self.leader.processes.set_processes(link.name, event.index, event.processes)
             is_suspected = link.hello.address.name in hub.suspected_names
@@ -319,7 +322,14 @@ class Driver:
 
     def _broadcast_hints(self) -> None:
         collection, now = self.leader.collection, self._get_time()
-        if collection and now >= self._leases_read_at + self._services.links.tick_seconds:
+        # A successor awaits each site whose departure it has not heard of for a whole failover.
+        seconds = (
+            _PLAN_INTERVAL_SECONDS
+            if self._has_presence_changed
+            else self._services.links.tick_seconds
+        )
+        if collection and now >= self._leases_read_at + seconds:
+            self._has_presence_changed = False
             sample = collection.view.context.sample
             self._lease_ends = self.leader.presence.get_lease_ends(sample, now)
             self._leases_read_at = now
