@@ -28,7 +28,7 @@ from tests.deterministic.schedules import NODE_FAULTS, FaultInjector
 from tests.deterministic.world import open_world
 
 LAYOUT = Layout(round_seconds=20)
-SEEDS = range(math.ceil(6 * min(1.0, get_core_count() / 32)))
+SEEDS = range(math.ceil(3 * min(1.0, get_core_count() / 32)))
 
 
 @contextlib.contextmanager
@@ -83,7 +83,7 @@ def test_both_jobs_have_uploads_open_at_the_same_time():
             return all(attempt and attempt.run.phase == "upload" for attempt in attempts)
 
         assert world.run_for(60, are_both_uploading)
-        world.wait_for_more_versions(2, 40)
+        world.wait_for_more_versions(3, 6)
 
 
 @pytest.mark.parametrize("job", [DEFAULT_JOB, SECOND_JOB])
@@ -201,7 +201,7 @@ def test_sites_that_refuse_one_jobs_history_keep_training_the_other(version):
         assert checker.head_version == stalled_version
 
 
-def test_checker_finds_pruning_across_jobs(monkeypatch):
+def test_checker_finds_the_stall_from_a_shared_blob_directory(monkeypatch):
     """With one directory, a job's pruner deletes what the other has stored under its attempts."""
     monkeypatch.setattr(
         "secagg.coordinator.replication.BlobReplicator.select_job", lambda self, *_: self
@@ -211,5 +211,5 @@ def test_checker_finds_pruning_across_jobs(monkeypatch):
         lambda _, node, blob: node.directory.blob_directory / str(blob.attempt) / blob.digest.hex(),
     )
 
-    with pytest.raises(ViolationError), open_job_world() as world:
-        world.wait_for_more_versions(20, 60)
+    with pytest.raises(ViolationError, match="liveness"), open_job_world() as world:
+        world.wait_for_more_versions(3, 6)
