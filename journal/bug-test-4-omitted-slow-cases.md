@@ -6,6 +6,6 @@
   a cut path with five seeds each. They added up to 27 s; [judging-by-commits.md](judging-by-commits.md) has the causes and the gains.
 - **Noise:** A killed site closed or reset its connection at random, independently in the faulty run and in its baseline, which moved a result
   by 5.5 s. The seed now decides for both.
-- **Open:** Of 288 runs of all faults, two exceeded 20 s (20.5 and 22.4). A site left a leader that it could not reach, and was killed at once.
-  Its old session then counted as connected until it timed out. Ending older sessions with the newest was rejected: after a takeover, the leader
-  does not know which one is the newest. With real processes, a leader at 0.1 Mbps has added up to 28 s.
+- **Result:** None of 288 runs of all faults exceeds 20 s; the worst adds 19.5. That is no bound: a site that is killed while it changes nodes is awaited
+  like a live one, and earlier sweeps had such a run of 20 to 22 s in about every hundred.
+- **Open:** With real processes on a loaded machine, a leader at 0.1 Mbps has added up to 28 s. The handshakes of its reconnecting links are not scaled down with the model.

@@ -9,7 +9,7 @@ cannot replicate and commit resigns, and a node whose uploads do not commit redi
 
 Commit 48b4982d judges by outcomes, in 130 fewer lines. A commit, a checkpoint's copy or a table's load that outlasts a timeout gives a verdict at once, and
 the probes decide only a node's return. The table has the median and the maximum of the seconds added with three replicas, over six seeds of
-`tests.deterministic.added_time`. All columns include the changes below.
+`tests.deterministic.added_time`. All columns include the changes below, except the last three.
 
 | Fault | Probes | Outcomes, 5 s | Outcomes, 1.5 s |
 | --- | --- | --- | --- |
@@ -51,6 +51,8 @@ later timings of a seed, so the gains are those of the traced runs.
 | A degraded node resets its sessions after 0.5 instead of up to 3 s, and a site hedges its reconnection after 1 instead of 3 s | Up to 4.5 s |
 | A silent process counts as missing after 2.5 instead of 5 s | 2.5 s, calculated |
 | A takeover does not count toward the attempt's age, of which a killed site gets a quarter | Up to 4 s, calculated |
+| A lease starts when the site's newest session ended, not when a slow node reports an older one | 3 s |
+| Departures reach the other replicas within 50 instead of 500 ms, for a successor | 17 s |
 
 ## What failed
 

@@ -74,8 +74,11 @@ gave publications of 3.2 to 4.1 s in most rounds, against 3.4 to 4.7 s with a ro
 | --- | --- | --- |
 | The proxy hid the distance from the kernel, so every blob used one connection. | WebSocket pings on the links. The smallest of 64 counts, so load must last for many minutes to look like distance. | With the next: publication from 5.5–11.4 to 4.2–6.3 s, 2 live sites cut off to none, and 9 to no late uploads after the loss |
 | Mirrors used one connection, and timed out. | Their uploads are divided among a blob's connections, and their recovery uses ranges. | Measured only together |
-| The repair of a rejoined replica took most of its path with 8 blobs on 17 connections each. A checkpoint for it waited for the hedge, and was about 9 s late. | A repair pauses while its node pulls a blob. | GAIN |
+| A rejoined replica filled its path, so a checkpoint for it waited 5 s for the hedge, and took 9 s. I blamed its repair, but its processes also download the base model, about 400 MB with their hedges. | A repair pauses while its node pulls a blob. For a minute, peers ask a returned replica last. | Worst upload phase, one run each: 11.2 s against a usual 4 to 5; 9.9 with the pause; 7.0 against a usual 6 with both |
 | The proxy found each connection's owner in a thread, which waited seconds for the GIL. | It scans on its own thread. | Stalls of 17 to 21 s, which looked like the previous fault |
+
+With 18 of 27 sites and 20M parameters, losing the leader's region at half of the uploads cost no attempt and no live site (one run). Only the path of 150 ms
+then remained, and the steps of a publication took 4.7 and 5.3 s. From the last upload it took 11.4 and 11.7 s, against 7.2 before, because the last checkpoint crosses that path first.
 
 The proxy has one thread. With 0.15 of a core, on a machine whose tests shared its session, a publication took 26 s.
 
