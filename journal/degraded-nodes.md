@@ -73,3 +73,30 @@ The changes were measured only together, and the last difference is within the n
 - An idle process does not trim its heap.
 
 The target of 0.2 is missed. What remains is mostly the sites' 160 heartbeats a second, the links' ticks and etcd's heartbeats, and each of those sets the time of a failover.
+
+## Added time of each fault
+
+This table was recorded at e0a76cee.
+These are the virtual seconds that a lasting fault adds to a round with `round_seconds=600`, as the worst of six seeds, one for each phase.
+Two of nine sites are killed in the same round. No fault costs an attempt or a live site.
+
+```sh
+python -m tests.deterministic.added_time
+```
+
+| Fault | Leader of 3 | Follower of 3 | Leader of 5 | Follower of 5 |
+| --- | --- | --- | --- | --- |
+| Link at 65 kbit/s, which is to this model what 10 Mbps is to 20M parameters | 15.1 | 14.7 | 13.7 | 10.7 |
+| Each fsync takes 2 s | 9.1 | 8.2 | 8.1 | 0.8 |
+| Stalled disk | 8.0 | 8.2 | 8.1 | 7.3 |
+| Full disk | 5.8 | 1.1 | 4.9 | 0.8 |
+| Bit flips in its files | 1.1 | 0.1 | 0.2 | 0.1 |
+| CPU 30 or 300 times slower | 10.0 | 8.7 | 9.7 | 8.1 |
+| Hung core or worker | 9.8 | 10.6 | 7.3 | 7.8 |
+| No path to one peer | 9.5 | 8.7 | 8.5 | 6.2 |
+| No path to any peer | 8.0 | 6.5 | 7.5 | 5.6 |
+| No path to the sites | 9.8 | 19.5 | 9.3 | 8.3 |
+| Clock step | 1.0 | 1.0 | 0.3 | 0.2 |
+| Power loss | 11.5 | 9.3 | 11.6 | 8.3 |
+
+The goal is 20 s. With real processes (`python -m benchmarks.fault_matrix --match degraded`), a leader at 0.1 Mbps has added up to 28 s, because TLS handshakes fill such a link.

@@ -1,6 +1,9 @@
 """A child's heartbeats to its supervisor: one JSON line with the degraded nodes, on stdout.
 
 A revocation that the child cannot store reaches the supervisor as a line with a base64 string.
+
+The supervisor replaces a child that stays silent. Each consecutive hang doubles the timeout, so
+that the supervisor of an overloaded machine stops killing its children.
 """
 
 import asyncio

@@ -3,6 +3,10 @@
 One process thus gets all connections of the transfer, and hashes the bytes before it writes them.
 It rebuilds a model from its delta if it has an intact base. Either way, it confirms only after the
 verified files are durable, so a pull counts toward a majority exactly as a received copy does.
+
+If the sender's disk or workers fail, it sends the blobs from memory instead, on one connection
+each. Checkpoints go to the leader and then to the nearest replicas, and a version goes to all
+distant replicas at once.
 """
 
 import asyncio

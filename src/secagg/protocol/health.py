@@ -4,6 +4,15 @@ A node's slowness at a task is the time that it takes, divided by the time that 
 A node is suspected while that exceeds 1 and is several times that of a majority of the replicas,
 so an overload of the whole cluster suspects nobody. A lasting suspicion is a verdict. Every replica
 judges all nodes, and a node is degraded once a majority of the replicas agrees.
+
+Completed work excuses a slow probe. A node that moves its share of the round's bytes is busy, and
+so is one whose own processes use the CPU that its probe waits for. While a majority of the replicas
+is saturated, a node that moves a comparable amount gets no verdict at all, because its sites would
+only add to the others' load.
+
+From the first slow probe on, the leader waits for the node's sites as in a failover. Peers skip a
+degraded node, or ask it last, for mirrors, unmasking, blobs and reads. A node that was only
+disconnected returns at once, and one that has recovered yields its verdict to one that is slow now.
 """
 
 import math

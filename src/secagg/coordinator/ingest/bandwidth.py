@@ -6,6 +6,9 @@ the demand: the sum of the rates that the transfers would have on an idle node.
 
 The budget rises while the node has CPU available and its link has no queue,
 and falls when either runs out.
+
+A queue shows as a delay of the probes of all other nodes. Slow transfers do not count. The budget
+also falls if more transfers without a stated rate move no more bytes.
 """
 
 import logging

@@ -7,6 +7,18 @@ when the running sum is rebuilt. It is forgotten at any stage once its slot clos
 
 Invariant: while `is_sum_valid`, the running sum holds exactly the members of this node's committed
 checkpoint and the ADDED uploads. Only the committed state ends a checkpoint, never a response.
+
+An upload starts if all files, at their sites' rates, fit into the disk budget until its checkpoint.
+A site that waits too long for space tries the next node, and this node deletes the idle prefixes
+that keep the upload from fitting. New uploads also wait while too many complete ones are
+uncommitted.
+
+A checkpoint is due some time after the oldest addition. It is due at once if that backlog is nearly
+full, if an upload waits for disk space or a buffer, or if every awaited upload is on a node.
+
+A mirror gets the prefix that a site could not send again before the slowest upload is expected to
+end, and all of a narrow upload. Nothing is mirrored if a whole repeat is quick, and only slow
+uploads are while others wait for bandwidth.
 """
 
 import math

@@ -1,4 +1,9 @@
-"""Starts the transfers of one direction in the order of their slack, least first."""
+"""Starts the transfers of one direction in the order of their slack, least first.
+
+A transfer that is resumed, small or slow waits only for disk space. All sites ask at once, but
+slower links do so a few round trips later, so the first requests may fill only a part of the
+budget.
+"""
 
 import asyncio
 import bisect

@@ -2,6 +2,17 @@
 
 Slack is the time until a deadline minus the predicted duration of the transfers before it. An
 unmeasured rate counts as infinite, so a site is never narrowed or cut off without evidence.
+
+A link is slow if the whole model and a full-width upload take more than `SLOW_FRACTION` of the
+upload window. It is usable if a coarse delta and a narrow upload fit the window at `RATE_VARIATION`
+times its rates, and proven slow if it is slow even at the upper bounds of its rates.
+
+If one site's link is proven slow, the sites on slow, usable links get narrow uploads even if they
+would meet the deadline, because the round waits for them. The delta is coarse if such a proven site
+has posted keys in this attempt, or is announced and online.
+
+The leader stops waiting for a site whose slack stays negative at its peak rates, unless its node is
+failing over. It tells the site to stop if the slack stays negative even at twice those rates.
 """
 
 import dataclasses

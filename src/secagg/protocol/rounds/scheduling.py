@@ -1,4 +1,10 @@
-"""When the next attempt opens, and with which sample."""
+"""When the next attempt opens, and with which sample.
+
+A sample is announced during the round before, so that its slow links can prefetch the head version.
+If none was, as for version 1 or after a restore, the leader first announces one and waits for the
+sites' rates, unless the model is too small to measure a link. An attempt then waits for prefetches,
+but at most `round_seconds` from the announcement, so a cadence is never delayed.
+"""
 
 import math
 import random

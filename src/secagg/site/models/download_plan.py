@@ -1,4 +1,10 @@
-"""Which blobs bring a site's model to a version with the fewest bytes."""
+"""Which blobs bring a site's model to a version with the fewest bytes.
+
+A site waits for a node to compute a catch-up delta for as long as the saved bytes would take it.
+Unless its link is slow, it may also wait for a fraction of the previous interval between versions.
+It does not ask if that is too short for the computation, so short rounds on fast links use only
+stored blobs. So does a site after a timeout or a refusal.
+"""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass

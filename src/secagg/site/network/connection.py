@@ -3,6 +3,10 @@
 A session is replaced, not closed, when its node is silent, has no leader or lets requests time out.
 If every node is merely busy, the old session answers first, and nothing is repeated; see
 journal/overload.md.
+
+A TLS handshake costs a node about ten heartbeats, so reconnecting sites would keep a cluster
+overloaded. The timeout therefore grows while no node completes a handshake, and idle sites retry
+less often than sampled ones.
 """
 
 import asyncio

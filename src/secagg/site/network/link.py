@@ -1,4 +1,14 @@
-"""The rates of a site's link. Transfers measure them, and probes do so while they are stale."""
+"""The rates of a site's link. Transfers measure them, and probes do so while they are stale.
+
+A sampled or announced site probes a direction whose rate is missing or has expired, and its uplink
+after a missed upload, so it returns once its link recovers. Probes back off at random, so that
+those of a whole sample do not measure the node's link. An idle site without a recent model probes
+its downlink, and fetches the head if that is slow, because a whole model can take longer than the
+round after an announcement.
+
+A transfer that falls far below the previous rate continues on a new connection, once, and on
+another node if the rest would be slow. The abandoned connection does not lower the rate.
+"""
 
 import asyncio
 import contextlib
