@@ -4,6 +4,16 @@ A revert, a replacement or a restore can make sites train again from a model tha
 already trained from. Two sums then differ by exactly the updates of the sites that are in only one
 of them. Nothing compares models to detect that. Instead, such a command needs either samples
 that are random enough, or the authority's signed acceptance.
+
+Let n of C sites be sampled, let L survive if sampled, and let the two largest of G organizations
+have s sites. If k sums isolate two organizations, one set lies in the span of the earlier sets and
+those sites, so k + s of its coordinates determine the rest. Each of those matches with a
+probability of at most q = max(n/C, 1 - n/C), and the fixed sample size costs a factor of C + 1:
+
+    P <= k * comb(G, 2) * (C + 1) * q^(L - k - s)
+
+The commands require P <= 2^-40 for k = `COVERED_SUM_COUNT` and L = 2C/3. With samples of 600 from
+2,400 sites and 15% dropouts, the bound covers 1,791 sums.
 """
 
 import math
@@ -21,7 +31,7 @@ def compute_log2_isolation_bound(sample_size: int, roster: Roster) -> float:
     """Bound the probability that a combination of the covered sums holds only two organizations.
 
     It assumes an honest leader, that every enrolled site is connected, and that a third of the
-    sites drop out, independently of the sample. `docs/threat-model.md` derives it.
+    sites drop out, independently of the sample. The module's docstring derives it.
     """
     site_counts = Counter(site.organization for site in roster.sites if not site.is_revoked)
     site_count = site_counts.total()

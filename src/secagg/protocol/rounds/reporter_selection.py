@@ -3,6 +3,10 @@
 A first attempt takes all of them. A retry leaves out the sites of `RetryState.omitted_sites`, and
 those that the retry check requires. This precedes the size sum, so no sum of the attempt holds the
 report of such a site. Sites are identified by roster index.
+
+For the retry check, the leader repeats an opened set or leaves out sites at random, because it does
+not know their sample counts. Beyond those that the check needs, it leaves out up to a quarter of
+the sample, `_MAX_PREFERRED_DIFFERENCE` sites or half of the spare sites.
 """
 
 import itertools
