@@ -36,6 +36,8 @@ class RecoverableChecker(Checker):
         super().__init__(*arguments)
         self.discarded_digests = set()
         """Of the versions outside the present history, which a replica may serve meanwhile."""
+        self.incomplete_manifests = set()
+        """Of the versions of which a file was only on a majority that has been lost."""
 
     def check_read(self, reader, manifest_digest):
         if manifest_digest in self._versions_by_digest:
@@ -44,10 +46,25 @@ class RecoverableChecker(Checker):
             is_known = manifest_digest in self.discarded_digests
             require(is_known, f"P1: {reader} read an uncommitted version")
 
+    def _has_files(self, replicas, encoded_manifest):
+        manifest = decode(encoded_manifest, Manifest)
+        return all(
+            any(self._get_path(replica, blob).exists() for replica in replicas)
+            for blob in (manifest.delta, manifest.evidence)
+        )
+
     def has_versions(self, replica, last_version):
-        manifests = [decode(item, Manifest) for item in self.manifests[1 : last_version + 1]]
-        blobs = [blob for item in manifests for blob in (item.delta, item.evidence)]
-        return all(self._get_path(replica, blob).exists() for blob in blobs)
+        manifests = set(self.manifests[1 : last_version + 1]) - self.incomplete_manifests
+        return all(self._has_files([replica], item) for item in manifests)
+
+    def record_lost_majority(self, survivors):
+        manifests = self.manifests[1:]
+        self.incomplete_manifests = {m for m in manifests if not self._has_files(survivors, m)}
+
+    def check_retention(self):
+        """This is the last check, so it may drop manifests."""
+        self.manifests = [item for item in self.manifests if item not in self.incomplete_manifests]
+        super().check_retention()
 
     def adopt_recovery(self, state, manifests):
         self._versions_by_reader.clear()

@@ -279,6 +279,7 @@ def run_recovery(world, create_step_crash=lambda world: _draw_step_crash(world, 
     world.run_for(generator.uniform(1.5, 5.0))
     if len(world.nodes) > 1:
         require(not any(map(world.etcd.find_member, world.nodes)), "P1: a minority of disks serves")
+    world.checker.record_lost_majority(survivors)
     world.ledger.min_recovered_version = max(map(procedures.read_disk_version, survivors))
     node = generator.choice(world.nodes)
     procedures.stop_replica(world, node)

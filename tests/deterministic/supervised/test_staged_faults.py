@@ -45,8 +45,11 @@ def confirm_command(world):
 
 def require_wait(world, node, expected_reason):
     world.run_for(OBSERVATION_SECONDS)
-    reason = procedures.read_reason(node)
-    require(expected_reason in reason, f"wait: {node} has {reason=}, expected {expected_reason!r}")
+    world.wait_until(  # A join through a replica that has just failed first times out.
+        lambda: expected_reason in procedures.read_reason(node),
+        OBSERVATION_SECONDS,
+        f"{node} waits with {expected_reason!r}",
+    )
 
 
 def boot_and_heal(world, node):
