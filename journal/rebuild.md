@@ -81,7 +81,12 @@ unasked, although a backup may hold it. So the replicas name the entry, and `cop
 | 3 | 8 | 2 | 50,000 random walks | 947,512 | 0 |
 | 5 | 8 | 2 | 15,000 random walks | 374,871 | 0 |
 
-CI runs the two smallest exhaustive bounds and 900 walks, in about 15 s. It also removes six steps of the protocol and twelve rules, and
+That table is from before verified disks and the two entries for a removal. With them, and with full disks counted as intact, the search was
+repeated at smaller bounds: exhaustively with three replicas and three entries (352,432 states), and with 40,000 walks for three replicas
+and 7,000 for five. Its two reports were faults of the model: a late release of an entry that a rebuild had kept, and a further faulty disk
+beside a lost majority. The new rules have had no independent review.
+
+CI runs the two smallest exhaustive bounds and 900 walks. It also removes seven steps of the protocol and fifteen rules, and
 each removal has a counterexample. The exhaustive bounds are small, because stale offers and crashes multiply the states. Most
 counterexamples were found with bounds of four or five entries, which only the random walks reach.
 
@@ -104,6 +109,31 @@ still take effect beside an empty disk, if its replica took no part in the secon
 An independent review by a model then found five faults that the search had missed, because the model accepted any unrejected
 recovery, and counted each disk that missed a recovery as faulty. [ledger-review.md](ledger-review.md) has them, and their fixes.
 
+## The deterministic simulation
+
+`tests/deterministic/supervised` runs `run_supervisor` and the command line unchanged. The interfaces are the operating system's: the
+start of a process, and etcd's flags and JSON gateway. No production code had to move, apart from three iterations over sets, which made
+runs differ. A command gets a thread that alternates with the scheduler. Raft and TLS are not simulated, and neither is the migration.
+
+About 3,600 random schedules ran at successive commits, at 4 to 9 CPU seconds each. Another 644 runs failed machines before each step of
+a cold start, `recover`, `restore` and a replacement, without a violation. They cover three replicas, a cold start of five, and both commands on one.
+
+| Schedule | Finding | Fix |
+| --- | --- | --- |
+| `rejected_recovery` | **Published versions were discarded.** The recovered replica asked a serving majority to reject it, one replica at a time. The first lost power before its fsync, so the second was in no majority and refused. | All are asked at once. |
+| `rejected_recovery` | One disk was rolled back to its rejected recovery, and that entry was damaged. Its `released` file made every rebuild wait. | An entry that only one disk ever held is no evidence. |
+| `recover` | A disk was full during its join. It then voted, but counted as empty for 5 s, so a second lost disk stalled the cluster. | The write is repeated after 0.2 s. |
+| `lost_replicas` | A silent replica stays a member for 2 s after the first version that it misses, so a restart in that time waits for it. | None. Without a delay of the publication, it cannot be told from a late one. The manual states the 2 s, and the schedule allows them. |
+
+Two expectations of the schedules were wrong. One destroyed the restored disk before the others had copied its files. The other demanded a
+file that only the lost majority had held, which `recover` names. The checker now requires caught-up disks, and exempts such a version.
+
+The wrong guess was that uniform faults suffice. They found neither `ignore_absent_members` nor `verify_any_disk` in 25 schedules. The kind
+`hidden_entries` aims at entries with one intact copy, and finds them in 5 and in 1 of 12. CI uses directed schedules for nine injected bugs.
+
+The supervisors that `test_lost_disks.py` leaked were that test's fault: it removed a replica from the list that the fixture kills. The
+fixture now keeps its own list, and a supervisor of the harness also ends with pytest.
+
 ## What the tests on real processes found
 
 - A damaged record in etcd's leader was copied by every join. A second report of damage within 60 s now forces a rebuild.
@@ -113,7 +143,7 @@ recovery, and counted each disk that missed a recovery as faulty. [ledger-review
 ## The quicker removal
 
 A replica that pauses through one version is removed, and is a member again 0.12 s after it resumes (median of 6; 0.09 to 0.19 s, and
-up to 0.35 s at a load average of 80). It needs no join, because etcd's voters do not change. The real cost is that it cannot stand in
+up to 0.35 s at a load average of 80; 0.11 s with two entries for a removal). It needs no join, because etcd's voters do not change. The real cost is that it cannot stand in
 for a second replica that fails during the pause. With the guard that held only after 60 s.
 
 ## etcd releases
@@ -134,3 +164,4 @@ So the accepted releases are unchanged, and no warning was added. These defects 
 A member that joins through a snapshot can miss its own announcement, and etcd then serves it only after a timeout of 6 s. It votes
 and its core stores entries meanwhile. The guard restarted such a learner on its directory, which is no longer allowed. Every cluster
 with over 5,000 commits in its generation can meet this on any restart: 1.3 to 7.6 s in 18 runs.
+That timeout follows etcd's election timeout. Since that became 2.5 s, such a restart took 1.9 to 11.8 s, with a median of 11.3 s in 6 runs.
