@@ -1,7 +1,4 @@
-"""The opened sets that sites report with their keys. After a restore, only they know them.
-
-The leader adds a set once the sites of two organizations report it.
-"""
+"""The opened sets that sites report with their keys. After a restore, only they know them."""
 
 from collections import defaultdict
 from collections.abc import Mapping

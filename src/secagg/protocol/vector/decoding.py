@@ -1,4 +1,11 @@
-"""From the unmasked sum to the next version, or to the reason why there is none."""
+"""From the unmasked sum to the next version, or to the reason why there is none.
+
+Where noise crosses zero in a tensor whose sign all survivors share, the value becomes 0 if a
+survivor's tensor has a zero, and otherwise half a step of the grid.
+
+`tests/protocol/word_vectors.json` holds test vectors for narrow, wide and omitted segments and for
+a delta, and `test_word_vectors.py` beside it a second implementation.
+"""
 
 import math
 from collections.abc import Sequence

@@ -2,6 +2,11 @@
 
 The floor is relative to the survivors' updates, but the plan precedes the dropouts. These margins
 only make an abort rare: the decoder checks the floor in any case.
+
+The share covers the loss of the `_GUARDED_SITE_COUNT` largest sites and a quarter of the remaining
+weight, or of a third of the weight if that is more, but no more than `min_survivors` permits. The
+norm margin covers the fall of the mean norm without as many of the largest updates, and the
+variation of single tensors. It never adds a second word.
 """
 
 import math

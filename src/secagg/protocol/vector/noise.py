@@ -1,4 +1,17 @@
-"""The rounding error of a sum, in steps. docs/encoding.md derives the formulas."""
+"""The rounding error of a sum, in steps.
+
+A site adds a private uniform offset before rounding, so the errors of sites are independent even
+for equal values. Their variance is 2/12 on average, 0 for an integral value and 3/12 for a tie. A
+narrow site that drops d bits adds 4^d / 12, and the decoder's dither of width w adds w^2 / 12. The
+dither is 2^d steps wide if every survivor drops d bits, and otherwise one. For s sites:
+
+    deviation   = sqrt((2 * s + sum of 4^d over narrow sites + w^2) / 12)
+    worst noise = s + sum of 2^(d - 1) over narrow sites + w / 2
+    noise       = min(6 * deviation, worst noise)
+    dead zone   = min(8 * deviation, worst noise) if a site drops bits, else 0
+
+A mean within the dead zone keeps its bytes.
+"""
 
 import math
 from collections.abc import Mapping

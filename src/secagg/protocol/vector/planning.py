@@ -2,6 +2,24 @@
 
 A tensor's step must be fine enough for the accuracy floor, and its width must hold the bound, so
 that no subset of the bound set can overflow. The plan takes the fewest bits that do both.
+
+Each of a sample's n sites draws one private factor from 1 to F = 1 + min(1, 2 / sqrt(n)). It
+reports that factor times its sample count times each tensor's largest change. The sum B bounds the
+weighted sum of any subset, and B / F is a lower bound of the total count times the magnitude:
+
+    largest error  = tolerance * share * B / F, in units of the weighted sum
+    error in steps = (noise + max(dead zone, noise / 4)) / BUDGET_FRACTION
+    largest step   = largest error / error in steps
+    width          = the fewest bits with B / largest step + worst noise + 1 < 2^(width - 1)
+    step           = the finest that this width holds, with `_STEP_MANTISSA_BITS` significant bits
+
+`dropout_guard.py` gives `share` and a further margin, and `noise.py` the noise. Steps lie between
+2^-1074 and 2^1000. An integer tensor's step is at least 1, which is exact.
+
+Narrow sites take turns to drop one bit less in some blocks, which makes their mean width
+fractional. A tensor whose step would be subnormal is not narrowed. Each word beyond a value's first
+costs 4 + bit_length(n) bits more than it adds, because it carries noise that hides the sites'
+carries.
 """
 
 import itertools

@@ -1,4 +1,18 @@
-"""The rest of the error budget: each tensor's grid and error bound, and the check of the floor."""
+"""The rest of the error budget: each tensor's grid and error bound, and the check of the floor.
+
+Without slow links, the grid's step is the largest power of two up to half the noise. Except in the
+smallest tensors, it may reach an eighth of the floor if that is more. Under narrow uploads it is at
+least twice the dead zone. With a slow downlink it grows until noise and rounding together reach
+`BUDGET_FRACTION` of the floor, again except in the smallest tensors. A nonnegative tensor that
+needs relative accuracy keeps the dtype's full precision.
+
+If the floor would be missed, the step is the largest power of two up to 1/32 of the noise, but
+never within the dead zone. If that misses too, and the magnitude is within one unit in the last
+place of every value, the tensor is copied.
+
+The total sample count is rounded to 4 significant bits before a step is set in proportion to the
+noise, because the step is published.
+"""
 
 from collections.abc import Sequence
 from dataclasses import dataclass

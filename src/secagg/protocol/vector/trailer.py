@@ -2,6 +2,9 @@
 
 The trailer is one little-endian integer made of unsigned fields. Each field has room for the sum
 of 2^16 sites, so adding trailers adds their fields, and nothing but those totals is revealed.
+
+Each site subtracts private noise from its weighted magnitudes, whose common divisor would otherwise
+be its sample count.
 """
 
 import itertools
