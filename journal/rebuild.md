@@ -1,6 +1,6 @@
 # The rebuild: etcd is disposable
 
-[docs/consensus.md](../docs/consensus.md) states the rules, and [ledger.md](ledger.md) covers the entries and their write order.
+[contributing/rebuild.md](../contributing/rebuild.md) states the rules, and [ledger.md](ledger.md) covers the entries and their write order.
 This replaces [disk-guard-rule.md](disk-guard-rule.md).
 
 ## The problem
@@ -165,3 +165,16 @@ A member that joins through a snapshot can miss its own announcement, and etcd t
 and its core stores entries meanwhile. The guard restarted such a learner on its directory, which is no longer allowed. Every cluster
 with over 5,000 commits in its generation can meet this on any restart: 1.3 to 7.6 s in 18 runs.
 That timeout follows etcd's election timeout. Since that became 2.5 s, such a restart took 1.9 to 11.8 s, with a median of 11.3 s in 6 runs.
+
+## Restart times
+
+`benchmarks/replica_restarts.py` ran three replicas with etcd 3.4.23 on loopback and one disk, on a shared 32-core machine
+under other load. A restart includes starting Python, and ends when the replicas follow a leader.
+
+| Operation (6 runs each) | Median | Range |
+| --- | --- | --- |
+| Restart of one replica (a join) | 1.9 s | 1.8 to 2.0 s |
+| The same after 6,000 commits of 20 kB. etcd can then wait 10 s for its own announcement, while it already votes. | 11.3 s | 1.9 to 11.8 s |
+| Restart of all replicas (a rebuild) | 2.1 s | 2.0 to 2.4 s |
+| Restart of one replica while another is lost (a rebuild) | 2.1 s | 2.0 to 2.4 s |
+| From the end of a pause through one version, until the replica is a member again | 0.11 s | 0.09 to 0.11 s |

@@ -4,7 +4,8 @@ Invariant: while a minority of the disks is faulty, every generation that starts
 entry whose history includes every released entry. A faulty disk may return any subset of the
 entries that have ever existed. Only `recover` and `restore` may discard released entries.
 A disk that cannot store is not faulty, and neither is one that its supervisor has verified.
-`docs/consensus.md` gives the argument, and `tests/cluster/rebuild_model.py` searches the schedules.
+`contributing/rebuild.md` gives the argument, and `tests/cluster/rebuild_model.py` searches the
+schedules.
 """
 
 from collections import Counter
@@ -25,7 +26,7 @@ ABSENCE_REMEDY = (
     "Start the unreachable replicas. If one is lost for good, start its successor from "
     "`secagg coordinator replace`"
 )
-LOSS_REMEDY = "Follow 'Quorum loss' in docs/operations.md"
+LOSS_REMEDY = "Follow 'Quorum loss' in docs/operating/recover.md"
 _FORK_REMEDY = (
     "Stop a replica that has the history to keep, and run `secagg coordinator recover` there while "
     "the others run"

@@ -1,4 +1,4 @@
-"""Directed schedules for the guarantees of docs/consensus.md, and the bugs that break each."""
+"""Directed schedules for the rules of contributing/rebuild.md, and the bugs that break each."""
 
 import contextlib
 import errno
