@@ -54,22 +54,22 @@ to the stated time. Cells are the fourth round's seconds and its counted sites; 
 
 | Longest training; slow links at | 3f62261 | Barrier (98b47d9) | Deferral only (`3cdbf7b0`) | **Early plan** |
 | --- | --- | --- | --- | --- |
-| 60 s; any sites (main job) | 474, 20 | 407, 20 | | **407, 20** |
-| 180 s; small sites | 404, 20 | 399, 20 | | **379, 20** |
+| 60 s; any sites (main job) | 474, 20 | 407, 20 | | **408, 20** |
+| 180 s; small sites | 404, 20 | 399, 20 | | **380, 20** |
 | 300 s; small sites | 403, 20 | 510, 19 | 519, 20 | **383, 20** |
-| 500 s; small sites | 502, 20 | 510, 18 | 722, 20 | **502, 20** |
-| 500 s; small sites, uniform records | 502, 20 | 537, 14 | 712, 20 | **502, 20** |
+| 500 s; small sites | 502, 20 | 510, 18 | 722, 20 | **501, 20** |
+| 500 s; small sites, uniform records | 502, 20 | 537, 14 | 712, 20 | **501, 20** |
 | 550 s; small sites | 552, 20 | 510, 18 | | **552, 20** |
-| 500 s; any sites | 449, 19 | 509, 18 | | **444, 19** |
-| 500 s; the largest sites | 449, 18 | 407, 18 | | **449, 18** |
+| 500 s; any sites | 449, 19 | 509, 18 | | **449, 19** |
+| 500 s; the largest sites | 449, 18 | 407, 18 | | **453, 18** |
 
 The sites that the last two rows lose cannot train and upload on their own links in 570 s.
 
-- **Each change's own gain.** Waiting for each site's own link, with deferral, counts the sites: 20 instead of 14 to 19. The early plan saves the time: 136 to 220 s a round.
+- **Each change's own gain.** Waiting for each site's own link, with deferral, counts the sites: 20 instead of 14 to 19. The early plan saves the time: 136 to 221 s a round.
 - **A deadline from each site's own link, without deferral,** is worse than either. The other uploads no longer fit, and the attempt aborts for too few survivors: 766 to 807 s.
-- **The first round is slower than in 0.3.0:** 712 to 773 s in the rows of 500 and 550 s with small slow sites, against 502 to 672 s. It has no forecast. 0.3.0 calibrated on its early reporters, and checked the result afterward.
+- **The first round is slower than in 0.3.0:** 711 to 772 s in the rows of 500 and 550 s with small slow sites, against 502 to 672 s. It has no forecast. 0.3.0 calibrated on its early reporters, and checked the result afterward.
 - **Real processes,** `alliance-long-trainers-small.toml` on a machine with twice as much load as cores, once each. Versions 2 to 4 took 52, 55 and 55 s and cut off 0, 0 and 2 sites, with a leader killed in each of the last two.
-  3f62261 took 52, 55 and 58 s and cut off 1, 2 and 1, with one kill. The samples differ. The two sites had 5 Mbps uplinks and trained for 38 and 46 s of 54.
+  3f62261 took 52, 55 and 58 s and cut off 1, 2 and 1, with one kill. The samples differ. The two sites had 5 Mbps uplinks and trained for 38 and 46 s of 54. A later run, at `7ceec108`, took 52, 57 and 55 s and cut off none.
 - **Bits.** An early plan took 24 bits instead of 20 at a slow site in the second round, and 23 later. 3f62261 took 27.
 - **The forecast on real training.** The forecaster's bounds, with 20 of 80 sites and 12 rounds from its initial model, stayed within the margins in 11 of 11 rounds. They fell by at most 1.5 bits, and grew by at most 0.75.
 
@@ -111,7 +111,7 @@ A model that had written none of this compared rounds with 3f62261, and fuzzed t
 Two finds remain.
 
 - **A mismatch loses a site that has uploaded and then vanished,** as any abort does. 0.3.0 published after a tenfold growth or a hundredfold fall, where an early plan tolerates 3 to 11 times. The same tolerance
-  would take its 7 bits, which cost the slow sites that train longest in every round instead.
+  would take its 7 bits, which cost the slow sites that train longest in every round instead. Such a site is told `stored`, and `committed` only once the plan is verified.
 - **A site with under 1.25 times its upload's duration left at its report causes no deferral,** and may then miss a first round. 0.3.0 loses it too. Deferring for it would let one barely usable link lengthen every round.
 
 ## Two related changes

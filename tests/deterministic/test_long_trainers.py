@@ -11,12 +11,13 @@ import time
 import pytest
 
 from secagg.protocol.descriptor import Descriptor
+from secagg.protocol.messages import Status
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.report_timing import ReportTiming
 from secagg.protocol.wire import decode
 from tests.deterministic.checker import parse_bitmap
 from tests.deterministic.federation import Layout
-from tests.deterministic.world import open_world
+from tests.deterministic.world import SiteMonitor, open_world
 
 LAYOUT = Layout(site_count=5, sample_size=5, min_survivors=3, parameter_count=2**18)
 SLOW_RATE = 4 * LAYOUT.parameter_count / 32
@@ -164,6 +165,30 @@ def test_changed_scale_costs_two_attempts_and_no_site():
     measured, deferral = (None, False), (AbortReason.UPLOADS_DEFERRED, False)
     assert list_outcomes(world)[2:] == [mismatch, measured, deferral, measured, (None, True)]
     assert "too small for its step" in world.checker.attempts[2].abort_message
+
+
+@pytest.mark.parametrize(
+    ("scale", "expected_states"),
+    [(1.0, ["pending", "stored", "committed"]), (1e-3, ["pending", "stored"])],
+    ids=["verified", "mismatch"],
+)
+def test_site_is_told_of_a_commit_only_once_the_early_plan_is_verified(
+    monkeypatch, scale, expected_states
+):
+    states_by_run = {}
+
+    def on_received(self, message):
+        if isinstance(message, Status) and message.run and self._machine is world.sites[1]:
+            states_by_run.setdefault(message.run, {})[message.upload_state.value] = None
+
+    monkeypatch.setattr(SiteMonitor, "on_received", on_received)
+    with open_mixed_world({LONG_TRAINER: LONG_SECONDS}) as world:
+        world.checker.allowed_abort_reasons.add(AbortReason.EARLY_PLAN_MISMATCH)
+        world.workload.scales_by_version = {1: scale}
+        assert world.run_for(300, lambda: len(world.checker.attempts) == 3)
+
+    assert world.checker.attempts[2].has_early_plan
+    assert list(list(states_by_run.values())[2]) == expected_states
 
 
 def test_retry_after_a_mismatch_leaves_time_for_its_uploads_beside_a_hung_trainer():

@@ -48,6 +48,8 @@ class Endpoint(Document, frozen=True):
 
 class UploadState(StrEnum):
     PENDING = "pending"
+    STORED = "stored"
+    """As durable as a committed upload, but under an early plan that is not verified yet."""
     COMMITTED = "committed"
     CLOSED = "closed"
 

@@ -411,7 +411,8 @@ class SessionHub:
         if run is None or position is None:
             return UploadState.PENDING
         if run.committed[position]:
-            return UploadState.COMMITTED
+            is_plan_verified = not run.state.phase.precedes(Phase.UPLOAD)
+            return UploadState.COMMITTED if is_plan_verified else UploadState.STORED
         is_cut_off = hints.run == run.state.digest and position in hints.cut_off
         return UploadState.CLOSED if is_cut_off or run.is_closed(position) else UploadState.PENDING
 

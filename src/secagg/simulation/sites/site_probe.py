@@ -229,12 +229,15 @@ class SiteProbe(SiteObserver):
             self.flush_transfers()
         if self._charged_attempt is None and status.run is None and not status.is_in_next_sample:
             self._downloaded_bytes = self._uploaded_bytes = 0
-        if not plan or status.run != plan.run or status.upload_state == self._upload_state:
+        upload_state = status.upload_state
+        if upload_state is messages.UploadState.STORED:  # It must be counted all the same.
+            upload_state = messages.UploadState.COMMITTED
+        if not plan or status.run != plan.run or upload_state == self._upload_state:
             return
-        self._upload_state = status.upload_state
-        if status.upload_state is messages.UploadState.CLOSED:
+        self._upload_state = upload_state
+        if upload_state is messages.UploadState.CLOSED:
             self._report_progress("upload", size=self._upload_offset, done=self._upload_offset)
-        elif status.upload_state is messages.UploadState.COMMITTED:
+        elif upload_state is messages.UploadState.COMMITTED:
             self._host.record_event(events.UploadCommitted(plan.run, self._site))
             self._report_progress("upload", size=self._upload_size, done=self._upload_size)
             self._drop_out_at("after_upload")

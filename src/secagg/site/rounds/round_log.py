@@ -41,6 +41,7 @@ class RoundLog(SiteObserver):
         self._attempt = -1
         self._run: bytes | None = None
         """The run whose outcome is not logged yet."""
+        self._stored_run: bytes | None = None
         self._has_plan = False
         """Whether the site has received the upload request of `_run`."""
         self._base_version = -1
@@ -103,6 +104,13 @@ class RoundLog(SiteObserver):
         if is_current and status.upload_state is UploadState.COMMITTED:
             logger.info("attempt %d: upload committed", self._attempt)
             self._run = None
+        elif is_current and status.upload_state is UploadState.STORED:
+            if self._stored_run != status.run:
+                self._stored_run = status.run
+                logger.info(
+                    "attempt %d: upload stored; it is committed after the last site has trained",
+                    self._attempt,
+                )
         elif is_current and status.upload_state is UploadState.CLOSED:
             self._log_exclusion(status.exclusion)
             self._run = None
