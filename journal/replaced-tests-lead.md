@@ -22,3 +22,8 @@ Compared with the diff by a model that wrote none of it. The changes are as stri
 Three deterministic cases failed at de38b58 and passed, unchanged, after unrelated commits had shifted their timing: two of
 `test_degraded_replica_adds_at_most_20_seconds` (23.7 and 22.0 s; TEST-4), and `test_idle_site_fetches_a_model_only_if_its_link_is_slow`,
 in which a trainer missed the report deadline. Neither cause is fixed.
+
+## Interrupted calls
+
+`StateGenerations` now undoes a call that never ended, so the tests that drive it by hand call `end_call` after a success, as the agent does
+(`test_state_generations.py`, `test_flower_app.py`). Mocks in `test_repair.py` and `test_trainer_standby.py` follow two changed signatures. No assertion changed.

@@ -268,6 +268,7 @@ def run_site_call(app, directory, version=0):
     except (SecaggError, OSError):
         generations.undo_call()
         return False
+    generations.end_call()
     return True
 
 

@@ -49,7 +49,7 @@ class Replica:
         self.stalled_blobs, self.requested_blobs = set(), set()
         shutil.copytree(self.store.directory, self.peer_store.directory)
 
-    async def _fetch_blob(self, node, blob, has_response):
+    async def _fetch_blob(self, node, blob, has_response, is_urgent):
         self.requested_blobs.add(blob)
         await wait_until(lambda: blob not in self.stalled_blobs)
         if (data := read_intact_blob(self.peer_store, blob)) is None:

@@ -41,7 +41,7 @@ def test_standby_starts_only_if_slow_replacements_fail_too(
     (tmp_path / "plan.json").write_text(json.dumps(plan))
     (trainer_directory := tmp_path / "trainer").mkdir()
     config = SimpleNamespace(name="site-1")
-    directory = SimpleNamespace(path=tmp_path, data_directory=tmp_path, config=config)
+    directory = SimpleNamespace(path=tmp_path, get_job_directory=lambda _: tmp_path, config=config)
     child = TrainerChild(directory, TrainerCommand(f"{TRAINER_MODULE}:train"))
 
     def list_import_ids():
