@@ -48,3 +48,25 @@ etcd has no flag for a voter that never campaigns, so a lagging member gets the 
 The timeout alone was the first fix, but a longer pause of the most recent member would still have lost the write. A member whose etcd exits
 with an error withdraws its position, so that one corrupt directory does not block the upgrade. Leaving the lagging members out was rejected,
 because the most recent one needs their votes.
+
+## Second check: the changes since 98b47d9
+
+A model that wrote none of them read the diff of the existing tests, checkers and harnesses. The product passed every restored test.
+
+| Test | What was weaker | Now |
+| --- | --- | --- |
+| The catch-up cache after a recovery (WRONG-7) | **The fault had lost its test.** The replacement read the log of the aggregator's core, but its workers hold that cache. | `tests/integration/test_discarded_versions.py` downloads a catch-up under a reused version number. It gets the discarded model if `HistoryChangeDetector` is disabled. |
+| `test_first_attempt_ends_within_round_seconds` | It permitted a deferral, which none of its seeds has. | It requires one attempt again. |
+| The scenario checker | It excused any number of deferrals in the first round, and that rule had no test. | It excuses one. `test_checker.py` has three cases. |
+| `added_time.py` (TEST-4) | Pairing the kills is sound, but it changed the workload of the expected failure. | `..._however_the_sites_crash` has the original kills, cases, seeds and limit. The maximum is 13.8 s. |
+| A silent idle peer | A test of immediate detection became one with 75 s. | It has 10 s, and takes 5.1 s. |
+| `test_trainer_deadline.py` | The old cases skipped the first round, whose `queue_seconds` is None. | Three of them run both ways. |
+
+- The triggers and limits of PROM-2, PROM-21, PROM-88 and TEST-3 are unchanged. HANG-33 and HANG-37 keep a test on real processes, and WRONG-14's is unchanged.
+  SEC-4's expected failure asked to refuse a key of which no record exists, so its deletion is right.
+- Changes of the design, which the tests follow: a setup phase of an 8 s round lasts 1.6 s, an idle disk fault is found after up to 60 s,
+  and a first round's `context.deadline` can be 71 s where a test required more than 285 s.
+- In no list: `test_report_polls.py` expects a poll in every 16th interval instead of every third. `test_presence.py` also has a lease of 8 instead of 11 s.
+  `require_wait` in the new `supervised/test_staged_faults.py` got twice the time for its reason to appear.
+- The one excused deferral can still hide an abort that a minority fault causes in a scenario's first attempt.
+- Not read: the new test files, except the replacements named here and part of `test_long_trainers.py`.

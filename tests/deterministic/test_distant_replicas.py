@@ -57,15 +57,19 @@ def test_idle_cluster_sends_few_probe_bytes_and_degrades_no_node(monkeypatch):
     assert len(sizes) <= 6
 
 
-@pytest.mark.parametrize("fault", [faults.slow_down_disk, faults.fill_disk, faults.cut_off_peers])
-def test_idle_cluster_finds_a_fault_and_its_end(fault):
+@pytest.mark.parametrize(
+    ("fault", "timeout_seconds"),
+    [(faults.slow_down_disk, 75), (faults.fill_disk, 75), (faults.cut_off_peers, 10)],
+)
+def test_idle_cluster_finds_a_fault_and_its_end(fault, timeout_seconds):
+    """Only a disk fault waits for the next idle probe. The links detect a silent peer."""
     with open_world(0, Layout(round_seconds=600, back_to_back=False)) as world:
         world.wait_for_version(1, 600)
         world.run_for(20)
         node = select_node(world, is_leader=False)
         inject_fault(world, fault, node, 80)
 
-        assert world.run_for(75, lambda: node not in world.nodes_by_site.values())
+        assert world.run_for(timeout_seconds, lambda: node not in world.nodes_by_site.values())
         assert world.degraded_names <= {node.name}
         assert world.run_for(200, lambda: node in world.nodes_by_site.values())
         assert world.phase == "idle"

@@ -2,7 +2,6 @@
 
 import pytest
 
-from secagg.protocol.operations import AbortReason
 from tests.deterministic.checker import parse_indexes
 from tests.deterministic.federation import Layout
 from tests.deterministic.world import open_world
@@ -13,12 +12,10 @@ def test_first_attempt_ends_within_round_seconds(seed):
     layout = Layout(parameter_count=2**19, round_seconds=60)
     with open_world(seed, layout) as world:
         world.checker.max_error, world.checker.is_exclusion_allowed = 2e-4, True
-        world.checker.allowed_abort_reasons = {AbortReason.UPLOADS_DEFERRED}
         world.workload.max_training_seconds = 45
         world.sites[0].uplink.bytes_per_second = 4 * layout.parameter_count / 40
         world.wait_for_version(1, 3 * layout.round_seconds)
 
-    assert len(world.checker.attempts) <= 2
-    for record in world.checker.attempts:
-        assert record.ended_at - record.opened_at <= layout.round_seconds
-        assert all(parse_indexes(indexes) == [0] for indexes in record.exclusions.values())
+    [record] = world.checker.attempts
+    assert record.ended_at - record.opened_at <= layout.round_seconds
+    assert all(parse_indexes(indexes) == [0] for indexes in record.exclusions.values())

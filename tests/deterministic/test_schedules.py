@@ -140,6 +140,22 @@ def test_degraded_replica_adds_at_most_20_seconds_with_every_seed(fault, is_lead
         assert seconds <= added_time.MAX_ADDED_SECONDS, f"{seed=}"
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_degraded_link_adds_at_most_20_seconds_however_the_sites_crash(monkeypatch, seed):
+    """Each crash closes or resets at random, so a run and its baseline can differ in that."""
+    monkeypatch.setattr(added_time, "kill_site", lambda world, index, _: world.sites[index].crash())
+    healthy_intervals = added_time.measure_intervals(None, False, 3, seed)
+
+    for fault, is_leader in [
+        (added_time.throttle_link, True),
+        (added_time.throttle_link, False),
+        (faults.cut_one_path, True),
+    ]:
+        intervals = added_time.measure_intervals(fault, is_leader, 3, seed)
+        for actual, healthy in zip(intervals, healthy_intervals, strict=True):
+            assert actual - healthy <= added_time.MAX_ADDED_SECONDS, f"{fault=}, {is_leader=}"
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_severe_overload_causes_no_verdict(seed):
     assert not run_schedule("severe_overload", seed).degraded_names

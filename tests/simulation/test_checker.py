@@ -106,6 +106,15 @@ def create_opened_vector(attempt, survivors):
     ]
 
 
+def create_deferral(attempt, base_version):
+    """The attempt ends with `uploads_deferred` during a fault of one replica."""
+    record = create_record(attempt, abort_reason=AbortReason.UPLOADS_DEFERRED)
+    return [
+        *create_fault("a", record.opened_at + 2, record.opened_at + 4, index=attempt),
+        events.AttemptEnded(replace(record, base_version=base_version)),
+    ]
+
+
 MISSED_FLOOR = [*CORRECT, *create_fault("a", 302, 304), create_abort(3, AbortReason.MISSED_FLOOR)]
 INJECTED_VIOLATIONS = {
     "double_count": (
@@ -187,6 +196,14 @@ INJECTED_VIOLATIONS = {
         "P6: attempt 3 aborted with retry_rule",
     ),
     "missed_floor_without_a_dropout": (MISSED_FLOOR, "P6: attempt 3 aborted with missed_floor"),
+    "second_deferral": (
+        [*create_deferral(1, 0), *create_deferral(2, 0)],
+        "P6: attempt 2 aborted with uploads_deferred",
+    ),
+    "deferral_after_the_first_round": (
+        [*CORRECT, *create_deferral(3, 2)],
+        "P6: attempt 3 aborted with uploads_deferred",
+    ),
     "retry_isolates_a_site": (
         [*CORRECT, *create_opened_vector(3, range(8)), *create_opened_vector(4, range(7))],
         "P3: the sums that were opened for version 3 isolate",
@@ -212,6 +229,7 @@ ALLOWED = {
     "minority_fault": [*CORRECT, *create_fault("a", 205, 220)],
     "degraded_majority": [*CORRECT, *create_fault("ab", 205, 220, is_degradation=True)],
     "named_outlier": NAMED_OUTLIER,
+    "deferral_in_the_first_round": [*create_deferral(1, 0), events.ChainListed((get_digest(0),))],
     "too_many_outliers": [
         *OUTLIER_ABORT,
         events.AttemptPlanned(3, (0, 1, 2, 3), is_feasible=False),

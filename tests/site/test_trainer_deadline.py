@@ -21,7 +21,9 @@ WINDOW_SECONDS = 570
 FAST_RATE = 125_000_000
 
 
-def read_training_seconds(scenario, monkeypatch, rate, upload_bytes, probe_seconds=0.0):
+def read_training_seconds(
+    scenario, monkeypatch, rate, upload_bytes, probe_seconds=0.0, queue_seconds=0.0
+):
     """Return the time from the agent's call of the trainer until `context.deadline`.
 
     The report deadline is the latest possible, so that the site's own reserves decide.
@@ -38,7 +40,7 @@ def read_training_seconds(scenario, monkeypatch, rate, upload_bytes, probe_secon
         await wait_until(lambda: scenario.training_seconds_left)
 
     monkeypatch.setattr(link.Direction, "_send_probes", set_rate)
-    scenario.status_changes = {"upload_bytes": upload_bytes, "queue_seconds": 0.0}
+    scenario.status_changes = {"upload_bytes": upload_bytes, "queue_seconds": queue_seconds}
     scenario.run_script(script)
     return scenario.training_seconds_left[0]
 
@@ -48,14 +50,20 @@ def test_deadline_reserves_the_queue_of_the_sample(scenario, monkeypatch):
     assert WINDOW_SECONDS / 2 < seconds < WINDOW_SECONDS - 4 * 5 * MODEL_BYTES / (FAST_RATE / 10)
 
 
-def test_call_waits_for_the_upload_rate(scenario, monkeypatch):
-    seconds = read_training_seconds(scenario, monkeypatch, SLOW_RATE, MODEL_BYTES, 2.0)
+@pytest.mark.parametrize("queue_seconds", [None, 0.0])
+def test_call_waits_for_the_upload_rate(scenario, monkeypatch, queue_seconds):
+    seconds = read_training_seconds(
+        scenario, monkeypatch, SLOW_RATE, MODEL_BYTES, 2.0, queue_seconds
+    )
     assert 100 < seconds < WINDOW_SECONDS - MODEL_BYTES / SLOW_RATE
 
 
-def test_site_that_needs_a_narrow_upload_has_time_to_train(scenario, monkeypatch):
+@pytest.mark.parametrize("queue_seconds", [None, 0.0])
+def test_site_that_needs_a_narrow_upload_has_time_to_train(scenario, monkeypatch, queue_seconds):
     rate = MODEL_BYTES / WINDOW_SECONDS
-    seconds = read_training_seconds(scenario, monkeypatch, rate, MODEL_BYTES)
+    seconds = read_training_seconds(
+        scenario, monkeypatch, rate, MODEL_BYTES, queue_seconds=queue_seconds
+    )
     narrow_size = estimate_upload_size(MODEL_BYTES * 8 // 28, is_narrow=True)
     assert 0 < seconds < WINDOW_SECONDS - narrow_size / rate
 
@@ -75,13 +83,14 @@ def count_late_uploads(deadlines, ingest_rate, status):
     return late_count
 
 
+@pytest.mark.parametrize("queue_seconds", [None, 0.0])
 @pytest.mark.parametrize("seed", range(20))
-def test_simultaneous_uploads_fit_the_window(seed):
+def test_simultaneous_uploads_fit_the_window(seed, queue_seconds):
     generator = random.Random(seed)
     sample_size, queue_fraction = generator.randint(4, 600), generator.uniform(0.05, 0.8)
     ingest_rate = generator.uniform(12.5e6, 500e6)
     upload_bytes = int(queue_fraction * WINDOW_SECONDS * ingest_rate / sample_size)
-    status = replace(STATUS, upload_bytes=upload_bytes)
+    status = replace(STATUS, upload_bytes=upload_bytes, queue_seconds=queue_seconds)
     deadlines = [TrainerDeadline(create_link(10 * FAST_RATE)) for _ in range(sample_size)]
 
     late_counts = [count_late_uploads(deadlines, ingest_rate, status) for _ in range(60)]

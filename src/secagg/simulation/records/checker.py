@@ -239,17 +239,20 @@ def _list_excused_attempts(history: History, limits: Limits) -> set[int]:
     opened_versions = _list_opened_vectors(history).keys()
     outages = _list_fault_intervals(history, limits.majority_size, RECOVERY_SECONDS)
     aborted_versions: set[int] = set()
+    has_deferred = False
     for record in history.list_records():
         reason = record.abort_reason
         is_opened = record.base_version in aborted_versions & opened_versions
+        is_deferral = reason is AbortReason.UPLOADS_DEFERRED
         if (
             _overlaps_any((record.opened_at, record.ended_at), outages)
             or (reason is AbortReason.MISSED_FLOOR and record.attempt in attempts_with_dropouts)
             or (reason is AbortReason.RETRY_RULE and is_opened)
-            or (reason is AbortReason.UPLOADS_DEFERRED and record.base_version == 0)
+            or (is_deferral and record.base_version == 0 and not has_deferred)
         ):
             attempts.add(record.attempt)
         aborted_versions.add(record.base_version)
+        has_deferred |= is_deferral
     return attempts
 
 
