@@ -121,6 +121,8 @@ def test_revocation_restart_on_a_truncated_ledger_waits_for_the_failed_peer(tmp_
         restarted, _, failed = replicas
         with suspend_revocation_restart(tmp_path, replicas):
             failed.kill()
+            # A running child repairs the entry, after which the disk is intact and may restart.
+            restarted.find_process("child").suspend()
             damage_ledger(restarted, "truncated_tail", "key")
 
         restarted.wait_for_reason("replica-2 is unreachable")

@@ -9,6 +9,8 @@ from secagg.cluster.status import SupervisorState, read_supervisor_status
 from secagg.errors import UnavailableError
 from secagg.protocol.wire import compute_digest, decode
 from secagg.storage.blobs import BlobStore
+from secagg.storage.ledger.chain import select_head
+from secagg.storage.ledger.directory import open_node_ledger
 from secagg.transport.client import NodeClient
 from secagg.transport.errors import ErrorCode, RequestError
 from tests.support.fault_scripts import check_script, wait_for_training
@@ -51,6 +53,12 @@ async def read_path(control, name, path, **params):
         return await client.request(endpoint, "GET", path, params=params)
 
 
+def are_all_voters(control):
+    ledgers = (open_node_ledger(control.cluster.nodes[name]) for name in control.names)
+    heads = (select_head(ledger.read_headers().values()) for ledger in ledgers)
+    return all(head and set(head.voters) == set(control.names) for head in heads)
+
+
 @pytest.mark.parametrize("action", ["wipe", "rollback"])
 def test_replica_without_its_disk_forms_no_quorum_with_a_stale_one(tmp_path, action):
     """Left alone, etcd lets these two elect a leader, which loses versions 2 and 3."""
@@ -87,6 +95,8 @@ def test_replica_without_its_disk_forms_no_quorum_with_a_stale_one(tmp_path, act
                     await read_path(control, name, "/v1/status")
             cluster.start_nodes(intact)
             await control.wait_for_recovery()
+            # `stale` was removed, and cannot replace `intact` until it is a voter again.
+            await control.wait_until("all replicas as voters", lambda: are_all_voters(control))
         with control.record_fault(intact):
             cluster.kill_nodes(intact)
             await control.publish_until(4)
