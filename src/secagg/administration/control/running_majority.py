@@ -13,6 +13,7 @@ from secagg.concurrency import run_until_first_returns
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.operations import ClusterStatus, NodeStatus
+from secagg.transport.client import ServerError
 
 
 @dataclass
@@ -52,7 +53,9 @@ async def _poll_replicas(
     async def poll_process(endpoint: Endpoint) -> None:
         while endpoint.name not in poll.running_names:
             with contextlib.suppress(SecaggError):
-                await client.get_replica_head(endpoint)
+                # A replica that restarted its workers without a quorum answers, but has no head.
+                with contextlib.suppress(ServerError):
+                    await client.get_replica_head(endpoint)
                 poll.running_names.add(endpoint.name)
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
