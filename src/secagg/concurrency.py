@@ -5,6 +5,7 @@ import contextlib
 import io
 import logging
 import os
+import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from typing import Any, NoReturn, TypeVar, assert_never
@@ -115,6 +116,26 @@ async def open_in_thread(open_file: Callable[[], io.FileIO]) -> AsyncIterator[io
         yield await run_in_thread_to_completion(lambda: stack.enter_context(open_file()))
     finally:
         await run_in_thread_to_completion(stack.close)
+
+
+async def accept_connection(listener: socket.socket) -> tuple[socket.socket, Any]:
+    """Accept a connection from the non-blocking `listener`. A cancellation consumes none.
+
+    If `loop.sock_accept` is cancelled in the iteration in which a client connects, it accepts the
+    connection, drops it and logs an `InvalidStateError`.
+    """
+    loop, descriptor = asyncio.get_running_loop(), listener.fileno()
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            sock, peer_address = listener.accept()
+            sock.setblocking(False)
+            return sock, peer_address
+        is_readable = asyncio.Event()
+        loop.add_reader(descriptor, is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            loop.remove_reader(descriptor)
 
 
 async def run_until_first_returns(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:

@@ -11,6 +11,8 @@ import socket
 from collections import deque
 from typing import Any
 
+from secagg.concurrency import accept_connection
+
 _TCP_ESTABLISHED = 1
 
 
@@ -34,8 +36,8 @@ class AcceptQueue:
             if self._connections:
                 await asyncio.sleep(0)
             else:
-                self._add_connection(*await asyncio.get_running_loop().sock_accept(self._listener))
-            with contextlib.suppress(OSError):  # `sock_accept` reports an error that persists.
+                self._add_connection(*await accept_connection(self._listener))
+            with contextlib.suppress(OSError):  # `accept_connection` raises a persistent error.
                 for _ in range(socket.SOMAXCONN):
                     self._add_connection(*self._listener.accept())
             while self._connections:

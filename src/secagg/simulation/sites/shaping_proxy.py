@@ -16,6 +16,7 @@ from collections.abc import Callable, Mapping
 from ipaddress import IPv4Address
 
 from secagg.administration.authority.ports import LOOPBACK_HOST
+from secagg.concurrency import accept_connection
 from secagg.simulation.nodes.throttles import ETHERNET_SEGMENT_BYTES
 from secagg.simulation.sites.link_model import (
     MAX_QUANTUM_BYTES,
@@ -100,12 +101,11 @@ class ShapingProxy:
         self.port: int = self._listener.getsockname()[1]
 
     async def serve_forever(self) -> None:
-        loop = asyncio.get_running_loop()
         with self._listener:
             async with asyncio.TaskGroup() as tasks:
                 while True:
                     try:
-                        client, _ = await loop.sock_accept(self._listener)
+                        client, _ = await accept_connection(self._listener)
                     except OSError as error:
                         logger.warning("the proxy cannot accept a connection: %s", error)
                         await asyncio.sleep(_ACCEPT_RETRY_SECONDS)

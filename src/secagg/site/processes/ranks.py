@@ -25,6 +25,7 @@ import psutil
 
 from secagg.concurrency import (
     Notifier,
+    accept_connection,
     get_monotonic_time,
     run_in_thread_to_completion,
     run_until_first_returns,
@@ -203,7 +204,7 @@ class RankServer:
             async with asyncio.TaskGroup() as tasks:
                 with listener:  # It closes first, so that no rank connects to this agent again.
                     while True:
-                        sock, _ = await asyncio.get_running_loop().sock_accept(listener)
+                        sock, _ = await accept_connection(listener)
                         tasks.create_task(self._serve_rank(sock))
         raise AssertionError("a task group suppresses no exception")
 
