@@ -1,6 +1,6 @@
 # Measurements of earlier commits
 
-`docs/performance.md` has the current figures and describes machines A and B. These tables preceded them.
+`docs/performance.md` has the current figures. These tables preceded them, and [the last section](#the-tables-of-030-and-early-040) describes machines A and B.
 
 ## Slow links
 
@@ -216,3 +216,260 @@ The CPU time does not scale to the full size, because keys, shares and heartbeat
 | 4, leader killed in reveal | 62.0, 63.5 | 52.1, 53.0 | 159, 190 | 124, 124 | 1.87, 2.37 | 1.90, 2.04 |
 
 In version 1, 0.1.0 cut off 51 to 70 live sites, and cd0b6e7 none.
+
+## The tables of 0.3.0 and early 0.4.0
+
+| Machine | Hardware |
+| --- | --- |
+| A | 32 virtual processors, AMD EPYC family 25 (VAES, no AVX-512), 125 GiB; its host has other tenants |
+| B | 32 virtual processors, AMD EPYC family 26 (VAES, AVX-512), 125 GiB, shared with other work |
+| Separate machines | AMD EPYC family 26 virtual machines, whose speed varies by up to a factor of 2. Plain TCP into one reaches 290 to 600 MB/s (`link_rate.py`), through a tunnel that uses its cores. |
+
+CPU and memory are summed over all coordinator processes and etcd. A page that several processes map counts once for each.
+
+The main job samples 600 of 2,400 sites for a model of 20M parameters, with default settings. A tenth of the sites have 2 Mbps,
+links reset, and 15% of each sample drops out.
+The simulator's table and the regions measure this release. The other tables name earlier commits,
+whose uploads were larger and whose first version included a calibration run. At 2 Mbps, each bit of a parameter takes 10 s.
+
+### The main job on separate machines
+
+`alliance-links.toml` runs 2,400 site processes on twelve 8-core hosts, each site behind a kernel-shaped link (`machine.py --shape`, as root;
+`--device` names the interface). The network adds the round trips. TCP uses BBR, and the hosts' OpenSSL policy selects P-384.
+`--kill-in-attempt 3 --kill-only-leader` kills the leader at half of the uploads for 120 s, and `--kill-in-reveal 3` kills it during reveal.
+
+Each column is one run, with every version checked against the oracle. Unless marked, cells are version 2, which has no fault.
+Most of its sites hold no earlier version, so downloads still fall in later rounds.
+
+| Replicas | 3 x 2 cores | 3 x 8 cores | 3 x 8 cores | Target |
+| --- | --- | --- | --- | --- |
+| Sample | 600 | 600 | 1,800 | |
+| Live sites cut off, in all versions | 0 | 0 | 0 | 0 |
+| Version 1, with calibration | 523 s | 461 s | 635 s | |
+| Round | 414 s | 417 s | 488 s | |
+| Version 3, with the leader killed | 420 s, mid-upload | 395 s, in reveal | | |
+| Coordinator CPU, core-seconds | 650 | 632 | 1,488 | 230, missed |
+| Bytes into the replicas, with headers and peers | 61 GB | 55 GB | 170 GB | 56 |
+| Bytes out of them; in version 3 | 55; 48 GB | 47; 40 GB | 101 GB | 35, missed |
+| Last upload to readable version; in version 3 | 13.7; 10.8 s | 5.9; 10.7 s | 11.6 s | 3; 5 s, missed |
+| Memory of all replicas | 3.4 GiB | 5.1 GiB | 9.1 GiB | |
+| Peak disk use of a replica, in any version | 8 GB | 11 GB | 15 GB | |
+| Source | 572eaaa with e1cb7b1 | 3728bf9 with e1cb7b1 | 44a664a with an early form of c80ff55 | |
+
+The targets are for a sample of 600.
+
+- **2 cores carry the round with little to spare.** They were 13 to 16% idle. The coordinator used 0.5 cores of each replica, and the tunnel and
+  the hypervisor about 1.2. A leader failure in the first minutes of a round, when they are busiest, was not measured.
+- **1,800 sites is the largest sample measured on 3 x 8 cores.** The links limit it: a replica moved at most 300 to 400 MB/s, with its cores a third busy.
+  The downloads of version 2 cost two elections. That run predates the rule that lowers the budget when the link queues.
+- By extrapolation, these links carry about 3,000 sites in a 600 s round. Above about 2,000, the slow uploads need more than the 24 GB of free disk that these hosts had.
+
+```sh
+cd benchmarks/separate_machines
+python provision.py alliance-links.toml federation.tgz HOST1:7300 HOST2:7300 HOST3:7300  # copy it to every host
+python machine.py alliance-links.toml federation.tgz output --nodes replica-1 --control 3  # on HOST1
+python machine.py alliance-links.toml federation.tgz output --nodes replica-2              # likewise replica-3
+python machine.py alliance-links.toml federation.tgz output --sites 0 12 --shape           # site hosts 0 to 11
+python report.py alliance-links.toml outputs/*
+```
+
+### The main job in the simulator
+
+`secagg simulate scenarios/alliance.toml --report report.json`, in real time, on machine B while other work kept its load average between 40 and 110.
+That load inflates the CPU and publish times. Each cell has two runs: e4035de, which has measured sizes but no ledger, then 74d06f1.
+All versions matched the oracle within 9.0e-5 M, no attempt aborted, and no live site was cut off. `benchmarks/results/contended-host/alliance.jsonl` has the reports.
+
+| Version | Fault | Round, s | Interval, s | Publish, s | Coordinator CPU, s | GB from sites |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Cold start | 400.6; 392.9 | | 8.2; 7.2 | 395; 386 | 39.8; 39.8 |
+| 2 | | 393.5; 394.0 | 394.0; 394.5 | 7.1; 4.2 | 372; 402 | 35.9; 37.0 |
+| 3 | Leader killed at 97% of the upload | 396.2; 401.0 | 395.9; 400.8 | 4.3; 6.3 | 412; 420 | 42.1; 39.5 |
+| 4 | Leader killed during reveal | 399.1; 398.3 | 399.1; 398.3 | 7.4; 6.3 | 369; 355 | 37.6; 36.2 |
+
+The target for the worst interval is 400 s, which the second run misses by 0.8 s. The slowest site's download, training and upload alone take about 385 s,
+and the two small sums take under 1 s. The targets of 215 core-seconds and 2 s to publish are missed. In the second run, a 2 Mbps site's upload had
+20.2 to 20.4 bits for each parameter, and it sent 20.9 to 21.1 with its probes and the bytes that it repeated after resets.
+
+`alliance-degraded.toml` has slower, varying links and degrades a replica. It was last run with 0.3.0, at 1a12f19: intervals of 584 to 597 s, with 2 to 5 live sites cut off.
+
+#### Cost of the ledger
+
+`benchmarks/publication_latency.py` times the commits and round trips from the last upload to a verified version, for four sites and two parameters.
+These are medians of 40 versions, in three alternating runs on 32 processors of a host that withheld CPU time. One run of this release exceeded a 90 s limit before its second result.
+
+| Replicas | 0.3.0, ms | This release, ms |
+| --- | --- | --- |
+| 1 | 221, 226, 242 | 257, 267, 272 |
+| 3 | 447, 458, 534 | 478, 481 |
+
+Such tiny rounds take about 30% longer than with 0.3.0, because an attempt has five more phases. A core reads its whole ledger when it starts,
+which takes about 5 s and 50 MB for each year of 10-minute rounds (`benchmarks/ledger_start.py`).
+
+#### Other updates and links
+
+Machine A, one run each at or near 3d1cebe, on 12 processors that other runs shared. All have 20M parameters and run in real time. None cut off a live site unless stated.
+The rows with a variant are `python benchmarks/slow_links.py scenarios/alliance.toml VARIANT --sites N --sample-size n --output DIRECTORY`.
+
+| Input | Run | Result | Target |
+| --- | --- | --- | --- |
+| The forecaster's real updates | `scenarios/alliance-forecaster.toml`, full size | Versions 3 and 4 took 333 and 312 s. Training 600 sites saturated the processors; the floor is 237 s. | 280 s, missed |
+| Slowest counted link on the 600 s cadence, with the uploads of 0.2.0 | `slowest-cadence`, 60 of 120 sites | 1.4 Mbps from version 1; 1.2 Mbps from version 2, in 552 to 573 s | 1.4 Mbps |
+| Pareto record counts | `pareto`, 40 of 160 | 332 and 317 s | |
+| Updates that jump 12-fold and 100-fold | `two-jumps`, 40 of 80 | 432 and 421 s, without an abort | |
+| Training of 10 to 240 s | `long-training`, 50 of 50 | 533 and 460 s. 0.1.0 took 501 and 502 s, and cut off the slowest trainer in the first. | |
+
+A jump within the headroom costs no attempt, whenever a site vanishes. `python -m benchmarks.jump_aborts` counts the aborts
+with 60 slow sites on virtual time, while 15% of the sites vanish at uniformly random times.
+
+Bytes to sites fall until most sites hold a recent version. Versions 12 to 24 of a scaled copy (`slow_links.py scenarios/alliance-small.toml steady`)
+extrapolate to 23.2 GB a round, and 25.3 GB in the worst, against a target of 25.
+
+#### Bits on a slow link
+
+The plan gives a slow site 20 to 21 bits for each parameter, and a delta has about 12. encoding.md has other sizes of deltas.
+In the deterministic simulation, a mean rate of 1.3 Mbps is counted in a 600 s round, and 1.2 Mbps is not.
+
+### Unshaped links
+
+`secagg simulate scenarios/alliance-unshaped.toml --report report.json`, with the simulated sites on the same cores; 60 of
+them drop before their upload. Machine A, idle, three alternating runs of 0.1.0 and 7d5d8ea. Cells are version 2: the median, then the worst.
+
+| Measure | 0.1.0 | 7d5d8ea | Roofline | Target |
+| --- | --- | --- | --- | --- |
+| Publish time, s | 2.09, 2.11 | 2.25, 2.48 | 0.7 | 2, missed |
+| The same with the leader killed during reveal (version 3), s | 2.57, 3.43 | 3.13, 3.56 | 1.5 | 5 |
+| Coordinator CPU, s | 209, 226 | 248, 278 | 110 | 150, missed |
+| Coordinator memory, peak of a run, GiB | 4.7, 4.9 | 3.8, 3.9 | | 8 |
+| Site CPU, s | 1.08, 1.10 | 1.20, 1.31 | 0.7 | 1.3 |
+| Round, s | 39.5, 40.9 | 45.5, 46.0 | | |
+
+**On these links a round is 15% slower than with 0.1.0.** Nodes copy and verify each byte that they serve or read back from disk, and
+leave 8% of the CPU idle for heartbeats (`journal/round-cost.md`).
+
+The rooflines assume 32 physical cores, but machine A's processors are hyperthreads. Removing the 6,400
+masks alone takes it 1.2 s, at the calculated limit of its AES units. Encryption, sockets, masks, record
+copies and additions take about 120 of the core-seconds (`journal/coordinator-cpu.md`).
+
+### Replicas in three regions
+
+Three replicas ran in network namespaces on one loaded machine, with round trips of 30, 80 and 150 ms, 300 Mbps, 0.1% loss and CUBIC.
+The model had 20M parameters, and six sites trained at once. Publication is the sum of the leader's log line `seconds by step`.
+
+| | Commit 319b20a: the model on one connection | Commit 206d827: the delta on up to 32 |
+| --- | --- | --- |
+| Publication | 49 to 52 s | 3.4 to 4.7 s; 7 to 9 s if only the 150 ms path remains, at 200 Mbps |
+| Attempt | 97 to 209 s | 11 to 19 s |
+
+Three idle replicas with 2,400 connected sites use 0.08 to 0.09 cores and exchange 0.9 GB a day. A whole 600 s round that samples 600 of them and has 1,000
+parameters averages 0.11 cores (`python -m benchmarks.idle_cost`, on a loaded machine; the round ran once).
+
+### Larger federations
+
+`secagg simulate scenarios/alliance-6000.toml --report report.json`: 6,000 of 24,000 sites, 2M parameters, links from 2 Mbps to 1 Gbps,
+14% dropouts and `round_seconds=300`. Machine A, idle, one run at 7d5d8ea. No live site was cut off, and the coordinator's memory peaked at 17.8 GiB.
+
+| Version | Fault | Round, s | Publish, s | Coordinator, core-s | Simulated sites and links, core-s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Cold start | 260 | 14.1 | 1,635 | 5,095 |
+| 2 | | 184 | 13.8 | 1,148 | 3,656 |
+| 3 | Leader killed halfway through the upload | 201 | 14.4 | 1,282 | 3,981 |
+| 4 | All replicas killed halfway | 203 | 13.7 | 1,305 | 4,002 |
+
+- Version 2 misses the target of 150 s. Its CPU time alone fills the 32 processors for 150 s, and three quarters of that is the simulator's.
+- Ten times the sample costs the coordinator 10.6 times the CPU, against a target of 12. The reference is one run of `benchmarks/scenarios/scale-600-shaped.toml`.
+- Reading the 750 MB of share tables at the start of the reveal phase stalls a process for up to 0.4 s, measured apart from this run. A leader that stalls for 2.5 s can be replaced, which costs time but no site.
+
+These were measured on unshaped links, before 0.1.0:
+
+| Workload | Machines | Commit | Result |
+| --- | --- | --- | --- |
+| 60 sites, 200M parameters (`run_scenarios.py benchmarks/scenarios/large-model.toml`) | A; median and worst of three runs | 097f753 | Round 50, 90 s; publish 11.7, 12.8 s; 3.3 GiB of anonymous memory; 48, 55 GiB of disk |
+| 6,000 sites, 20M parameters (`separate_machines/scale.toml`) | 12 nodes of 8 cores; one run | 059bab3 | First version in 279 s; publish 7.8 s; 5,100 core-seconds; 44 GiB |
+| Ingest of 600 sites, 5M parameters (`separate_machines/ingest.toml`) | 3, 6 and 12 nodes of 2 cores; three versions each | 059bab3 | Medians of 264, 564 and 913 MB/s; the worst were 263, 522 and 894 |
+
+A node holds about one copy of the model, and the leader three while it publishes, whatever the sample size.
+Ingest is the survivors' bytes over the time from the upload request to the last upload.
+
+### Against Flower 1.42 SecAgg+
+
+```sh
+python benchmarks/run_scenarios.py benchmarks/scenarios/peer-*.toml --cores 8 --no-shared-cache \
+    --flower FLOWER_PYTHON DRIVER
+```
+
+`DRIVER` runs one round of Flower's unmodified workflow in-process, and is not part of this repository.
+All systems run on the same 8 cores of machine A, three times in turn, with 10% dropped before upload.
+Flower uses no network. Ours are versions 2 and 3 of each run, at 9fcb9f8, before 0.1.0; the first version also
+calibrates, and takes 1.5 to 2.3 times as long. Cells are seconds: the median, then the worst.
+
+| Workload | Measure | Flower | `baseline` | 9fcb9f8 | Flower / 9fcb9f8 | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100 x 1M, degree 40 | Round | 45.4, 47.4 | 16.8, 16.9 | 1.82, 1.98 | 25 | 20 |
+| | Publish | 33.8, 36.0 | 0.29, 0.33 | 0.29, 0.32 | 117 | 100 |
+| 600 x 100k, degree 108 (Flower: 44) | Round | 308, 317 | 30.9, 31.9 | 10.2, 12.4 | 30 | 20 |
+| | Publish | 251, 269 | 1.48, 1.70 | 0.91, 1.16 | 276 | 200 |
+
+![The same, on a logarithmic scale](../docs/images/flower.png)
+
+- `baseline` is commit 3270509, the first that ran a whole round. `benchmarks/results/` has each run, and
+  `benchmarks/plot_results.py` draws them.
+- Most of the gain over `baseline` is a shorter wait for killed sites. About 2 s of it at 600 sites comes
+  from the simulator's own use of the cores.
+- A simulated site that is killed sends a FIN. A real one with unread data sends a reset, and is then
+  awaited for at least 6 s.
+- Flower's server needs less memory here, 0.6 to 0.8 GiB against 1.2 to 1.4 GiB for three replicas, and
+  its error is smaller, 2e-8 against 1e-7.
+
+### One site
+
+`python -m benchmarks.site_footprint --versions 7` at a2d820a: 20M float32 parameters, three sites and one replica, on machine A
+at a load average of 104 to 165. CPU is the user and system time of one site's agent and trainer together, between two
+versions. The trainer only adds a constant, into new arrays.
+
+| Peak memory | CPU a round: medians of three runs | Worst round | Roofline | Target |
+| --- | --- | --- | --- | --- |
+| 433 MiB | 0.98, 1.01 and 1.23 s | 1.46 s | 0.7 s | 1.3 s |
+
+A run of 50 rounds at b39931f peaked at 429 MiB in both round 2 and round 50.
+With `--script --hang --versions 6`, where a call under `Site.run` never returns and the deltas are noisy, the peak is 490 MiB in the worst of three runs.
+
+### Mask kernel
+
+`python benchmarks/kernel.py`: GB of mask a second on one core of machine B, median and worst.
+
+| Seeds | AVX-512 VAES | AVX2 VAES | AES-NI | `cryptography` and NumPy |
+| --- | --- | --- | --- | --- |
+| 109 (a site), 262,144 words | 37.9, 30.7 | 20.5, 17.6 | 10.4, 9.3 | 5.4, 4.3 |
+| 6,400 (unmasking), 65,536 words | 39.6, 33.4 | 21.1, 16.0 | 10.6, 8.8 | 5.3, 3.8 |
+
+### Operator commands
+
+`python benchmarks/operator_commands.py` fabricates a signed history and times each command against
+three replicas on 8 cores of machine B, at 9fcb9f8. Cells are seconds: the median of three runs,
+then the worst. Command times include the interpreter's start.
+
+| Operation | 40 sites, 10 versions, 1,000 parameters | 24,000 sites, 50,000 versions, 1,000 parameters | 40 sites, 20 versions, 20M parameters |
+| --- | --- | --- | --- |
+| `secagg --version` | 0.2, 0.3 | 0.3, 0.3 | 0.3, 0.3 |
+| `init` | 0.9, 1.0 | 15, 26 | 1.0, 2.1 |
+| Start, until a leader answers and all replicas serve | 2.3, 2.6 | 3.6, 3.6 | 2.3, 2.6 |
+| `status --json` | 1.1, 1.3 | 1.1, 1.1 | 1.3, 1.4 |
+| `model list` | 1.0, 1.1 | 4.3, 4.5 | 1.1, 1.1 |
+| `model list --json`, with every survivor | 1.0, 1.2 | 27, 30 | 1.0, 1.2 |
+| `model get` | 1.1, 1.1 | 1.2, 1.5 | 1.2, 1.4 |
+| `model get --version 1` | 1.0, 1.1 | 4.9, 5.9 | 1.4, 1.4 |
+| Catch-up of a replica with an empty disk | 2.2, 2.5 | 108, 153 | 7.9, 8.3 |
+| A site's 109 masks, C kernel | 0.1, 0.2 | 0.2, 0.2 | 0.6, 0.8 |
+| The same with `SECAGG_KERNEL=library` | 0.2, 0.2 | 0.2, 0.2 | 2.5, 2.9 |
+
+With 50,000 versions, the replicas check their files in the background for up to 40 s after a start.
+`model list --start N` reads only the versions from N on.
+
+The case `large-model` also measures the stored form, with 28 versions of 20M parameters
+and 12.5-bit deltas. These figures are from 32 cores at a load average near 80.
+
+| | Median, worst |
+| --- | --- |
+| Stored for each version, on each replica | 34.6 MiB |
+| `model get` of a version that needs 1 delta | 1.7, 1.9 s |
+| `model get` of a version that needs 15, the most | 6.3, 7.7 s |
