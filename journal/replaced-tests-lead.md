@@ -27,3 +27,4 @@ in which a trainer missed the report deadline. Neither cause is fixed.
 
 `StateGenerations` now undoes a call that never ended, so the tests that drive it by hand call `end_call` after a success, as the agent does
 (`test_state_generations.py`, `test_flower_app.py`). Mocks in `test_repair.py` and `test_trainer_standby.py` follow two changed signatures. No assertion changed.
+Three injected bugs of `tests/deterministic/injected_bugs.py` follow changed signatures too. They had raised `TypeError` or `AttributeError` instead of their bug.

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from secagg.concurrency import wait_until_cancelled
 from secagg.coordinator.leader import driver, leadership, publication
+from secagg.coordinator.leader.state_store import StateRecord
 from secagg.coordinator.ledger import writer
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.coordinator.replica_links import ReplicaLinks
@@ -104,7 +105,7 @@ def broadcast_unreleased_tail(monkeypatch):
     wait_for_chain = leadership.Leadership._wait_for_chain
 
     async def broadcast_then_wait(replica, tail):
-        replica._hub.set_state(tail.entry.state)
+        replica._hub.set_state(tail.entry.job_id, tail.entry.state)
         return await wait_for_chain(replica, tail)
 
     monkeypatch.setattr(leadership.Leadership, "_wait_for_chain", broadcast_then_wait)
@@ -252,9 +253,10 @@ def refuse_valid_statement(monkeypatch):
 def adopt_older_state(monkeypatch):
     adopt_state = ReplicaLinks._adopt_state
 
-    def adopt_any_state(follower, encoded_state):
-        follower.states.clear()
-        adopt_state(follower, encoded_state)
+    def adopt_any_state(links, link, encoded_state):
+        links.states.clear()
+        links.federation = None
+        adopt_state(links, link, encoded_state)
 
     monkeypatch.setattr(ReplicaLinks, "_adopt_state", adopt_any_state)
 
@@ -272,8 +274,9 @@ def abort_on_failover(monkeypatch):
 def disable_failover(monkeypatch):
     lead = leadership.Leadership._lead
 
-    async def lead_first_epoch(replica, record, term):
-        await (wait_until_cancelled() if record.state.epoch else lead(replica, record, term))
+    async def lead_first_epoch(replica, tail, writer):
+        epoch = StateRecord(tail.entry.state).state.epoch
+        await (wait_until_cancelled() if epoch else lead(replica, tail, writer))
 
     monkeypatch.setattr(leadership.Leadership, "_lead", lead_first_epoch)
 
