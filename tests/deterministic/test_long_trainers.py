@@ -62,6 +62,20 @@ def test_first_round_defers_its_uploads_and_later_rounds_end_with_the_long_train
     assert all(get_duration(record) < LONG_SECONDS + 2 for record in world.checker.attempts[2:])
 
 
+@pytest.mark.parametrize("rate_factor", [1.0, 0.85])
+def test_site_that_no_plan_can_count_does_not_prevent_an_early_plan(rate_factor):
+    late_site = 1
+    training_seconds = {LONG_TRAINER: LONG_SECONDS, late_site: LONG_SECONDS - 1}
+    with open_mixed_world(training_seconds) as world:
+        world.checker.faulty_sites = {late_site}
+        for index in (SLOW_SITE, late_site):
+            world.sites[index].uplink.bytes_per_second = rate_factor * SLOW_RATE
+        world.wait_for_version(3, 400)
+
+    assert list_outcomes(world)[2:] == [(None, True), (None, True)]
+    assert all(survivors >= {0, 2, 3, 4} for survivors in world.checker.survivor_sets)
+
+
 def test_short_trainers_keep_the_measured_plan_and_a_new_long_one_costs_no_attempt():
     training_seconds = {}
     with open_mixed_world(training_seconds) as world:

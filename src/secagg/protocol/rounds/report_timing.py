@@ -111,7 +111,8 @@ class ReportTiming:
     def is_early_plan_faster(self, report_times: dict[int, float]) -> bool:
         """Whether a plan before the first of these reports would end the uploads clearly sooner.
 
-        The wait until now counts too, even if it was for a site that has never reported.
+        The wait until now counts too, even if it was for a site that has never reported. An upload
+        that would miss the deadline even if it started at its own report is late under both plans.
         """
         if not report_times:
             return False
@@ -120,13 +121,15 @@ class ReportTiming:
             (reported_at, self._estimate_upload_seconds(self._get_report(position)))
             for position, reported_at in report_times.items()
         ]
+        deadline = self.run.attempt.upload_deadline
+        uploads = [(start, seconds) for start, seconds in uploads if start + seconds <= deadline]
         uploads.append((min(report_times.values()), self._queue_seconds))
         early_end = max(self.now, *(start + size_factor * seconds for start, seconds in uploads))
         measured_end = max(self.now, *report_times.values()) + max(
             seconds for _, seconds in uploads
         )
         # Any gain counts if the measured plan would need a second attempt.
-        is_late = measured_end > self.run.attempt.upload_deadline
+        is_late = measured_end > deadline
         return measured_end - early_end > (0.0 if is_late else self.view.pacing.small_sum_seconds)
 
     def is_plan_overdue(self, reporters: Iterable[int], awaited: Iterable[int]) -> bool:
