@@ -499,6 +499,16 @@ The kernel has no netem, so `delay_line.py` delays the frames.
 - **Not covered:** power loss, full disks, five replicas, aggregators, `recover` and `restore`, paused sites, and samples above 12.
   The overlapping schedules check P6 only in the rounds between their majority faults.
 
+## Runs 20 and 21: upload memory, early plans and jobs
+
+Both ran on 1eb7a050, before the last fixes of revocations, accepts and early plans.
+
+- **Run 20** had 9 faults, two of them of all replicas, and 30 versions. It passed all 16 checks, and detected all 27 injections.
+- **Run 21** had 12 faults, 18 versions, a slow site and three long trainers. `check_report_sums` failed at first, because it took an upload's masking set for the bound set.
+  Under an early plan it is a superset. The check now requires that, and that the bound set holds the survivors; the same record passes, and all 29 injections are detected.
+- **`check_no_abort` fails on run 21.** One attempt aborted with `early_plan_mismatch` when the updates grew, while a minority fault was active. The abort is a known issue, and the check was not relaxed.
+- **Three jobs** went through kills, backups, reverts and a recovery in one separate run. All 317 comparisons with the exact mean passed. Five replicas were not tried with several jobs.
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.

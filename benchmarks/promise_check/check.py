@@ -17,6 +17,7 @@ def print_summary(history):
     print("uploads by node:", dict(Counter(r["node"] for r in history.list_events("received"))))
     times = sorted(entry["seen_at"] for entry in history.get_entries().values())
     print("versions:", len(times) - 1)
+    print("attempts with an early plan:", len(history.get_early_runs()))
     statuses = history.get_statuses()
     for fault in history.faults:
         gaps = [b - a for a, b in pairwise(times) if a < fault.end and b > fault.start]

@@ -61,6 +61,16 @@ class History:
             for record in sorted(records, key=lambda record: record["attempt"])
         }
 
+    def get_early_runs(self):
+        """Return the runs with an early plan: a site uploaded before it answered the size sum."""
+        uploads, runs = set(), set()
+        for record in self.audit:
+            if record["event"] == "upload":
+                uploads.add((record["client"], record["run"]))
+            elif record["event"] == "size_sum" and (record["client"], record["run"]) in uploads:
+                runs.add(record["run"])
+        return runs
+
     def is_majority_fault(self, fault):
         replicas = self.get_replica_names()
         return 2 * len(replicas.intersection(fault.replicas)) > len(replicas)

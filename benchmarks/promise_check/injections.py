@@ -1,5 +1,6 @@
 """Violations to inject into a real History, to show that each check can fail."""
 
+import base64
 import copy
 
 import promises
@@ -70,6 +71,24 @@ def inject_second_reporter_set(history):
     history.audit.append({**get_audit_record(history, "size_sum"), "reporters": "/wA="})
 
 
+def inject_survivor_outside_bound_sum(history):
+    """Every line names the same smaller set, which still has min_survivors sites."""
+    reveal = get_audit_record(history, "reveal")
+    bits = int.from_bytes(base64.b64decode(reveal["survivors"]), "little")
+    bitmap = base64.b64encode((bits & (bits - 1)).to_bytes(16, "little")).decode()
+    for record in history.audit:
+        if record.get("run") == reveal["run"] and record["event"] in ("bound_sum", "upload"):
+            record.update(reporters=bitmap, participants=bitmap)
+
+
+def inject_second_masking_set(history):
+    """It goes into a run with an early plan, if the history has one."""
+    early_runs = history.get_early_runs()
+    uploads = (record for record in history.audit if record["event"] == "upload")
+    upload = max(uploads, key=lambda record: record["run"] in early_runs)
+    history.audit.append({**upload, "participants": "AQ=="})
+
+
 def inject_second_plan(history):
     history.audit.append({**get_audit_record(history, "upload"), "encoding_digest": "changed"})
 
@@ -136,6 +155,8 @@ INJECTIONS = (
     (inject_second_survivor_set, promises.check_share_separation),
     (inject_second_survivor_set, promises.check_thresholds),
     (inject_second_reporter_set, promises.check_report_sums),
+    (inject_survivor_outside_bound_sum, promises.check_report_sums),
+    (inject_second_masking_set, promises.check_report_sums),
     (inject_second_plan, promises.check_report_sums),
     (inject_missing_survivors, promises.check_audit_coverage),
     (inject_missing_survivors, promises.check_thresholds),

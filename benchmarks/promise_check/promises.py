@@ -112,8 +112,12 @@ def check_share_separation(history):
 
 
 def check_report_sums(history):
-    """P3: a run opens each report sum for one set of min_survivors or more, and has one plan."""
+    """P3: a run opens each report sum for one set of min_survivors or more, and has one plan.
+
+    Uploads are masked with the bound sum's set, or under an early plan with one superset of it.
+    """
     minimum = history.get_min_survivors()
+    early_runs = history.get_early_runs()
     samples = {record["run"]: record["sample"] for record in history.audit if "sample" in record}
     values = defaultdict(set)
     for record in history.audit:
@@ -123,11 +127,19 @@ def check_report_sums(history):
             if count < minimum:
                 yield f"attempt {record['attempt']} has a {record['event']} of {count} sites"
         elif record["event"] == "upload":
-            values[record["run"], "bound_sum"].add(record["participants"])
+            values[record["run"], "participants"].add(record["participants"])
+            if record["run"] not in early_runs:
+                values[record["run"], "bound_sum"].add(record["participants"])
             values[record["run"], "encoding_digest"].add(record["encoding_digest"])
     for (run, name), distinct in values.items():
         if len(distinct) > 1:
             yield f"run {run} has {len(distinct)} values of {name}"
+    for (run, _, _), survivor_sets in get_revealed_sets(history).items():
+        for name in ("size_sum", "participants"):
+            for bitmaps in product(values[run, "bound_sum"], values[run, name]):
+                bound_set, superset = (decode_site_indexes(item, samples[run]) for item in bitmaps)
+                if not all(survivors <= bound_set <= superset for survivors in survivor_sets):
+                    yield f"run {run} violates survivors <= bound_sum <= {name}"
 
 
 def check_audit_coverage(history):

@@ -33,7 +33,7 @@ def write_model(arguments):
     save_file(model, arguments.output)
 
 
-def run_site(directory, record_path, seed):
+def run_site(directory, record_path, seed, training_seconds):
     def train(model, context):
         trained, sample_count = workload.train_model(model, context.site_id, context.version, seed)
         append_event(
@@ -44,6 +44,7 @@ def run_site(directory, record_path, seed):
             model_hash=workload.hash_model(model),
             sample_count=sample_count,
         )
+        time.sleep(training_seconds)
         bug = workload.get_bug(workload.get_site_index(context.site_id), context.version)
         trained, sample_count = workload.apply_bug(bug, trained, sample_count)
         return TrainResult(model=trained, sample_count=sample_count)
@@ -59,7 +60,8 @@ def supervise_site(arguments):
     generator = random.Random(f"{site_id} {arguments.seed}")
     while True:
         process = multiprocessing.Process(
-            target=run_site, args=(arguments.directory, record_path, arguments.seed)
+            target=run_site,
+            args=(arguments.directory, record_path, arguments.seed, arguments.training_seconds),
         )
         process.start()
         process.join(
@@ -193,6 +195,7 @@ def parse_arguments():
     site = commands.add_parser("site", help="run one site")
     site.add_argument("directory", type=Path, help="a site directory")
     site.add_argument("--mean-lifetime", type=float, help="mean seconds until each SIGKILL")
+    site.add_argument("--training-seconds", type=float, default=0, help="added to each call")
     site.set_defaults(function=supervise_site)
     readers = commands.add_parser("readers", help="poll every replica")
     readers.add_argument("directory", type=Path, help="the operator directory")

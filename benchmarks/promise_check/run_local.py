@@ -24,6 +24,7 @@ from cluster import (
 
 SITE_COUNT = 14
 KILLED_SITE_COUNT = 2
+LONG_TRAINER_INDEXES = (0, 1, 2)  # Roster indexes; the last one is the site with bugs.
 SETTINGS = "round_seconds=40 back_to_back=true sample_size=12 min_survivors=7 worker_count=1"
 FAULT_SECONDS = 12
 GAP_SECONDS = 11
@@ -97,7 +98,9 @@ def start_federation(cluster, arguments):
         if is_slow:
             event = {"event": "slow_link", "client": path.name}
             Path("records/links.jsonl").write_text(json.dumps(event) + "\n")
-        start_recorder(f"site {path} {lifetime}", seed, f"records/{path.name}.log", prefix)
+        is_long_trainer = SITE_COUNT - 1 - index in LONG_TRAINER_INDEXES
+        options = f"{lifetime} --training-seconds={arguments.training_seconds * is_long_trainer}"
+        start_recorder(f"site {path} {options}", seed, f"records/{path.name}.log", prefix)
     start_recorder("readers federation/operator --scratch=scratch", seed, "readers.log")
     wait_until(lambda: get_status().get("head_version", 0) >= 2, "version 2")
 
@@ -208,6 +211,7 @@ def main():
         "--delay-milliseconds", type=float, default=0, help="each way, on each replica's link"
     )
     parser.add_argument("--slow-site", action="store_true", help="limit one site's uplink")
+    parser.add_argument("--training-seconds", type=float, default=0, help="of three fast sites")
     arguments = parser.parse_args()
     directory = arguments.output_directory
     if os.getpid() == 1:
