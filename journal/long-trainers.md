@@ -122,3 +122,11 @@ The estimates now follow the last plan's full and narrow sizes. A first round ca
 **Tensors that few sites train.** The 8 bits after repeated missed floors expired after 32 attempts. Now the trailer and the bound sum show which tensors dropouts reduce far more than the rest, and those keep up to 8 bits.
 With 30 sites, 8 heads that each site trains with probability 0.1 and otherwise decays, and 10% dropouts, five periods of 32 rounds lost 2, 0, 0, 0 and 0 attempts, instead of 2, 0, 2, 1 and 2.
 The mean width in the last three was 32 bits, instead of 29 to 41. The first two misses remain, because they are what shows that a model needs the bits.
+
+## The first full-size run
+
+`alliance-long-trainers.toml` at d9dd5fd3 deferred its first round as expected (496 and 215 s), but also its second, which had a reliable forecast.
+A sample of 600 nearly always holds a site with both a slow link and a long trainer. It ends last under either plan, and later under the wider one, so the comparison
+never favored an early plan. The fallback at the report deadline came too late for the slow uploads. Samples of 20 had not shown this.
+The comparison now omits uploads that cannot meet the deadline from their own report. `test_site_that_no_plan_can_count_does_not_prevent_an_early_plan` fails without that.
+The full size has not run again.
