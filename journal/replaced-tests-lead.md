@@ -28,3 +28,9 @@ in which a trainer missed the report deadline. Neither cause is fixed.
 `StateGenerations` now undoes a call that never ended, so the tests that drive it by hand call `end_call` after a success, as the agent does
 (`test_state_generations.py`, `test_flower_app.py`). Mocks in `test_repair.py` and `test_trainer_standby.py` follow two changed signatures. No assertion changed.
 Three injected bugs of `tests/deterministic/injected_bugs.py` follow changed signatures too. They had raised `TypeError` or `AttributeError` instead of their bug.
+
+## The start order after a recovery
+
+`test_abandoned_recovery_beside_an_empty_disk_trains_nothing_and_can_be_undone` started all three replicas at once after its last `recover`. In one run the other two formed a
+majority 80 ms before the recovered one answered, which rejects the recovery, as `docs/operating/recover.md` says. The test now starts the third replica after the recovered
+majority serves. Its assertions are unchanged. Nobody independent has checked this change.
