@@ -129,4 +129,5 @@ The mean width in the last three was 32 bits, instead of 29 to 41. The first two
 A sample of 600 nearly always holds a site with both a slow link and a long trainer. It ends last under either plan, and later under the wider one, so the comparison
 never favored an early plan. The fallback at the report deadline came too late for the slow uploads. Samples of 20 had not shown this.
 The comparison now omits uploads that cannot meet the deadline from their own report. `test_site_that_no_plan_can_count_does_not_prevent_an_early_plan` fails without that.
-The full size has not run again.
+The full size has not run again. With 600 sites, a quarter of the bytes and times, and a loaded machine, the second round then took one attempt of 144 s of 150.
+It cut off 18 sites on links of 2 and 5 Mbps. By a rough estimate, about 14 cannot train and upload on their own links in time; 3f62261 was not run for comparison.
