@@ -508,8 +508,9 @@ Both ran on 1eb7a050, before the last fixes of revocations, accepts and early pl
   Under an early plan it is a superset. The check now requires that, and that the bound set holds the survivors; the same record passes, and all 29 injections are detected.
 - **`check_no_abort` fails on run 21.** One attempt aborted with `early_plan_mismatch` when the updates grew, while a minority fault was active. The abort is a known issue, and the check was not relaxed.
 - **Three jobs** went through kills, backups, reverts and a recovery in one separate run. All 317 comparisons with the exact mean passed. Five replicas were not tried with several jobs.
-- **One fault is open.** With every copy of a job's newest entry destroyed, and later entries of another job intact, `recover --yes` dropped that job's version 3, or its revert, and named neither.
-  `salvage_job_states` falls back to an earlier entry across the gap, and `describe_gap` examines only the job of the entry after it. Each case ran once, on one replica.
+- **One fault, fixed later.** With every copy of a job's newest entry destroyed, and later entries of another job intact, `recover --yes` dropped that job's version 3, or its revert, and named neither.
+  `salvage_job_states` fell back to an earlier entry across the gap, and the description examined only the job of the entry after it. Each case ran once, on one replica.
+  A gap is now examined for every job whose newest entry can lie in it. `test_job_entry_loss.py` destroys random entries of random three-job histories, and both cases were repeated on real processes.
 
 ## Wrong guesses and gaps
 

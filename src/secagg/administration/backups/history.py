@@ -11,7 +11,7 @@ from secagg.administration.backups.directory import REPAIR_REMEDY, Backup, Backu
 from secagg.administration.backups.losses import (
     delete_discarded_records,
     derive_lost_records,
-    describe_gap,
+    describe_gaps,
     describe_lost_successor,
 )
 from secagg.administration.queries.client import EncodedManifest
@@ -71,7 +71,7 @@ def read_history(backup: Backup, index: BackupIndex) -> History:
         losses.append(describe_lost_successor(index.head_entry, head))
     chain = _trace_stored_chain(backup, head)
     locations = sorted(RecordIndex(chain.headers).list_locations(), key=lambda item: item[1])
-    records = derive_lost_records(chain.gaps, read_entry) | dict(
+    records = derive_lost_records(head, chain, read_entry) | dict(
         read_records(locations, read_entry)
     )
     states = read_job_states(head, chain.headers, read_entry)
@@ -79,7 +79,7 @@ def read_history(backup: Backup, index: BackupIndex) -> History:
         records[get_version_key(state.head_manifest.version, job)] = state.head
         if chain.gaps:
             delete_discarded_records(records, state)
-    losses += (describe_gap(gap, records, read_entry) for gap in reversed(chain.gaps))
+    losses += describe_gaps(head, chain, records, read_entry)
     return History(list_manifests(records), records, head, tuple(losses), states)
 
 

@@ -15,7 +15,7 @@ from secagg.administration.backups.losses import (
     ReadEntry,
     delete_discarded_records,
     derive_lost_records,
-    describe_gap,
+    describe_gaps,
     describe_lost_successor,
 )
 from secagg.administration.backups.version_selection import NO_VERSION, describe_versions
@@ -135,7 +135,7 @@ def read_source_history(
     if chain.gaps:
         genesis_entry = create_genesis_entry(read_genesis(node), ())
         deleted_keys = {key for header in chain.headers for key in header.deleted_keys}
-        derived = genesis_entry.records | derive_lost_records(chain.gaps, read_entry)
+        derived = genesis_entry.records | derive_lost_records(head, chain, read_entry)
         records = {key: item for key, item in derived.items() if key not in deleted_keys} | records
         for job, state in states.items():
             records[get_version_key(state.head_manifest.version, job)] = state.head
@@ -180,7 +180,7 @@ async def choose_history(
     chosen = _select_longest(highest, histories, offered_summaries.keys())
     _require_own_history(node, chosen)
 
-    losses = [describe_gap(gap, chosen.records, pool.read_entry) for gap in chosen.chain.gaps[::-1]]
+    losses = describe_gaps(chosen.head, chosen.chain, chosen.records, pool.read_entry)
     # A file name and the file `released` each outlast damage to an entry's content.
     named_ids = [*file_ids, *filter(None, (item.lost_id for item in summaries.values()))]
     if lost_ids := [key for key in named_ids if key > chosen.head.id and not pool.read_entry(key)]:

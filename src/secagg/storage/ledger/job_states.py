@@ -14,8 +14,9 @@ def salvage_job_states(
 
     A backup holds only the chain, and a disk may have lost an entry without records. The job's
     newest entry of the chain then stands in. It has every version and every command, because each
-    of those writes a record, so it lacks only the progress of the attempt that was open. A job
-    without any readable entry is omitted.
+    of those writes a record, so it lacks only the progress of the attempt that was open, unless
+    a gap of the chain follows it, which the caller must report. A job without any readable entry
+    is omitted.
     """
     states = dict(head.states)
     for job, entry_id in head.state_entry_ids.items():
