@@ -36,6 +36,8 @@ ACCEPTED_VALUES = {
     "max_versions": ["1", "1000000000", "unlimited"],
     "tolerance": ["1e-9", "0.1", "auto"],
     "min_changed_sites": ["1", "3"],
+    "server_learning_rate": ["2", "0.01", "1"],
+    "server_momentum": ["0.4", "0"],
     "admitted_sample_count": ["1", str(MAX_SAMPLE_COUNT), "auto"],
     "admitted_update_norm": ["1e-30", "1e30", "auto"],
     "metrics": ["", "loss", "[a, b/c]"],

@@ -23,6 +23,7 @@ from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.vector.masking import MaskedUpload
+from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.outliers import OutlierError, validate_sizes
 from secagg.protocol.vector.planning import plan_encoding
 from secagg.protocol.vector.size_report import create_size_report, summarize_sizes
@@ -63,6 +64,8 @@ class Aggregation:
     missed_floor_count: int = 0
     policy_changes: dict = field(default_factory=dict)
     seed: int = 0
+    previous: Model | None = None
+    """The version before the base, for server momentum."""
 
     def __post_init__(self):
         size = len(self.results)
@@ -162,6 +165,7 @@ class Aggregation:
             self.policy,
             survivor_positions=self.survivors,
             has_slow_downloads=self.has_slow_downloads,
+            previous=self.previous,
         )
 
     def compute_errors(self, version, name):

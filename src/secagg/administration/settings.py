@@ -30,6 +30,8 @@ POLICY_KEYS = (
     "admitted_update_norm",
     "tolerance",
     "min_changed_sites",
+    "server_learning_rate",
+    "server_momentum",
 )
 
 _METRIC_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_./@-]{0,63}")
@@ -102,6 +104,8 @@ _RULES = {
     "admitted_update_norm": _create_number_rule(float, 1e-30, 1e30, "auto"),
     "tolerance": _create_number_rule(float, MIN_TOLERANCE, MAX_TOLERANCE, "auto"),
     "min_changed_sites": _create_number_rule(int, 1, MAX_SAMPLE_SIZE),
+    "server_learning_rate": _create_number_rule(float, 0.01, 10),
+    "server_momentum": _create_number_rule(float, 0, 0.99),
     "worker_count": _create_number_rule(int, 1, MAX_WORKER_COUNT, "auto"),
 }
 

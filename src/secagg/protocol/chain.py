@@ -9,7 +9,7 @@ from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import Descriptor, RunContext
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
-from secagg.protocol.membership import Roster, verify_policy
+from secagg.protocol.membership import Policy, Roster, verify_policy
 from secagg.protocol.sharing.reports import SumStatement
 from secagg.protocol.signatures import SIGNATURE_BYTES, Purpose, verify_signature
 from secagg.protocol.signed_base import verify_base
@@ -130,6 +130,8 @@ def verify_evidence(
         raise ProtocolError(f"signed_base of version {manifest.version} is not the certified one")
     if encode(manifest.trainer_config) != encode(policy.trainer_config):
         raise ProtocolError(f"trainer_config of version {manifest.version} is not the signed one")
+    if not _has_signed_step(manifest, policy):
+        raise ProtocolError(f"server_step of version {manifest.version} is not the signed one")
     validate_statement(context, evidence.statement)
     if manifest.survivor_count != context.unpack(evidence.statement.survivors).sum():
         raise ProtocolError(
@@ -137,6 +139,13 @@ def verify_evidence(
         )
     verify_certificate(context, evidence.statement, evidence.certificate, verify)
     return evidence
+
+
+def _has_signed_step(manifest: Manifest, policy: Policy) -> bool:
+    if (step := manifest.server_step) is None:
+        return not policy.has_server_step
+    has_momentum = step.momentum in (0.0, policy.server_momentum)
+    return has_momentum and step.learning_rate == policy.server_learning_rate
 
 
 def get_survivor_indexes(descriptor: Descriptor, statement: Statement) -> NDArray[np.uint32]:

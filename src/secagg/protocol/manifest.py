@@ -9,6 +9,16 @@ from secagg.protocol.vector.error_bounds import decode_tensor_bounds
 from secagg.protocol.wire import BlobRef, Count, Digest, Document, encode
 
 
+class ServerStep(Document, frozen=True, kw_only=True):
+    """How a version differs from the survivors' average; see `vector/server_step.py`."""
+
+    learning_rate: float
+    momentum: float
+    """The policy's, or 0 if the step had no previous version to take it from."""
+    tensors: bytes
+    """A bitmap of the tensors that it applies to, in the order of their data in the file."""
+
+
 class Manifest(Document, frozen=True, kw_only=True):
     """A manifest's digest is the digest of its encoded bytes, which are stored unchanged."""
 
@@ -32,6 +42,8 @@ class Manifest(Document, frozen=True, kw_only=True):
     """A copy of the one in the evidence's policy, so that a listing needs no evidence."""
     signed_base: SignedBase | None = None
     """What the survivors trained from, if not the previous version. A copy of the descriptor's."""
+    server_step: ServerStep | None = None
+    """None if `model` is the average. Otherwise the error bounds are of the derived average."""
 
     @property
     def blobs(self) -> list[BlobRef]:

@@ -77,6 +77,13 @@ class Policy(Document, frozen=True):
     """An attempt aborts if some survivors changed the model, but fewer than this."""
     job: JobName = DEFAULT_JOB
     """The only job that may train under this policy. Each job has its own serial numbers."""
+    server_learning_rate: float = 1.0
+    server_momentum: float = 0.0
+    """With these defaults a version is the plain average; see `vector/server_step.py`."""
+
+    @property
+    def has_server_step(self) -> bool:
+        return (self.server_learning_rate, self.server_momentum) != (1.0, 0.0)
 
     @property
     def parameters(self) -> Parameters:

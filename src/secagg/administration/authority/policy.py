@@ -83,6 +83,8 @@ def derive_policy(
         admitted_update_norm=values.get("admitted_update_norm"),
         tolerance=values.get("tolerance"),
         min_changed_sites=min_changed_sites,
+        server_learning_rate=values.get("server_learning_rate", 1.0),
+        server_momentum=values.get("server_momentum", 0.0),
     )
 
 

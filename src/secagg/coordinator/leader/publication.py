@@ -10,6 +10,7 @@ from typing import cast
 from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.leader.masked_sum import MaskedSum
+from secagg.coordinator.leader.momentum import load_previous_model
 from secagg.coordinator.services import NodeServices
 from secagg.protocol.manifest import Statement
 from secagg.protocol.rounds import transitions
@@ -26,6 +27,7 @@ from secagg.protocol.vector.decoding import (
     VersionDecoder,
     plan_decoding,
 )
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, list_positions
 
 logger = logging.getLogger(__name__)
@@ -40,7 +42,9 @@ def _create_abort(run: RunView, failure: DecodingFailure) -> Outcome:
     )
 
 
-async def _plan_decoding(job: UnmaskJob, trailer: int) -> VersionDecoder | DecodingFailure:
+async def _plan_decoding(
+    job: UnmaskJob, trailer: int, previous: Model | None
+) -> VersionDecoder | DecodingFailure:
     run = job.run
     return await asyncio.to_thread(
         plan_decoding,
@@ -50,6 +54,7 @@ async def _plan_decoding(job: UnmaskJob, trailer: int) -> VersionDecoder | Decod
         run.context.policy,
         survivor_positions=list_positions(run.committed),
         has_slow_downloads=job.has_slow_downloads,
+        previous=previous,
     )
 
 
@@ -116,7 +121,9 @@ class Publication:
             trailer = await self._sum.unmask_trailer(
                 derive_trailer_secrets(run.committed, secrets) if opens_vector else secrets
             )
-        decoder = self._decoder or await _plan_decoding(job, trailer)
+        decoder = self._decoder or await _plan_decoding(
+            job, trailer, await load_previous_model(self._services, job.view.state, run)
+        )
         if isinstance(decoder, DecodingFailure):
             return _create_abort(run, decoder)
         if not opens_vector:

@@ -456,6 +456,7 @@ def publish_version(
         published_at=wall_time or now,
         trainer_config=view.context.policy.trainer_config,
         signed_base=state.signed_base,
+        server_step=version.server_step,
     )
     head = encode(manifest)
     state = replace(

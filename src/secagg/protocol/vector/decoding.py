@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from secagg.protocol.kernel import CHECKSUM_PRIME, add_masks, compute_checksum
+from secagg.protocol.manifest import ServerStep
 from secagg.protocol.membership import Policy
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.sharing.keys import derive_key
@@ -25,6 +26,7 @@ from secagg.protocol.vector.error_bounds import ErrorBounds
 from secagg.protocol.vector.grid import Grid
 from secagg.protocol.vector.model import BLOCK_VALUES, Model, Segment
 from secagg.protocol.vector.rounding import Rounding, plan_rounding
+from secagg.protocol.vector.server_step import ServerOptimizer
 from secagg.protocol.vector.signs import restrict_signs
 from secagg.protocol.vector.trailer import Totals
 
@@ -44,6 +46,7 @@ class DecodedVersion:
     """The first few names of tensors that only one or two survivors changed."""
     magnitudes: tuple[float, ...] = field(default=(), repr=False, kw_only=True)
     """As in `Totals`. Later plans allow for the tensors that dropouts have reduced."""
+    server_step: ServerStep | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True, repr=False)
@@ -76,8 +79,12 @@ def plan_decoding(
     *,
     survivor_positions: Sequence[int],
     has_slow_downloads: bool,
+    previous: Model | None = None,
 ) -> "VersionDecoder | DecodingFailure":
-    """This needs only the unmasked trailer. After a failure, the vector must stay masked."""
+    """This needs only the unmasked trailer. After a failure, the vector must stay masked.
+
+    `previous` is the version before `base`, if the next one gets momentum.
+    """
     totals = upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
     if totals is None or _exceeds_plan(upload_format, totals):
         return CHECKSUM_FAILURE
@@ -105,7 +112,10 @@ def plan_decoding(
             "no action is needed, the retry plans more bits",
             totals.magnitudes,
         )
-    return VersionDecoder(upload_format, base, totals, rounding)
+    if not policy.has_server_step:
+        return VersionDecoder(upload_format, base, totals, rounding)
+    optimizer = ServerOptimizer(policy, base, previous, totals, rounding)
+    return VersionDecoder(upload_format, base, totals, optimizer.rounding, optimizer)
 
 
 class VersionDecoder:
@@ -116,8 +126,14 @@ class VersionDecoder:
     """
 
     def __init__(
-        self, upload_format: UploadFormat, base: Model, totals: Totals, rounding: Rounding
+        self,
+        upload_format: UploadFormat,
+        base: Model,
+        totals: Totals,
+        rounding: Rounding,
+        optimizer: ServerOptimizer | None = None,
     ) -> None:
+        self._optimizer = optimizer
         self._format, self._base = upload_format, base
         self._totals, self._rounding = totals, rounding
         # No site knows the summed checksum, and every leader derives the same seed from it.
@@ -188,6 +204,8 @@ class VersionDecoder:
         means -= noise.bias
         means *= 1 / sample_count
         means *= step  # The quotient of the two can underflow.
+        if self._optimizer and index in self._optimizer.tensor_indexes:
+            return self._optimizer.apply_step(segment, means)
         return Grid(tensor, rounding.delta_step).add_changes(base_values, means, rounding.dead_zone)
 
     def verify_blocks(self, blocks: Sequence[DecodedBlock]) -> DecodedVersion | DecodingFailure:
@@ -205,6 +223,7 @@ class VersionDecoder:
             changed_site_count=totals.changed_site_count,
             rarely_changed_tensors=rare_names[:_MAX_LISTED_NAME_COUNT],
             magnitudes=totals.magnitudes,
+            server_step=self._optimizer.step if self._optimizer else None,
         )
 
 

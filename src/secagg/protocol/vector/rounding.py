@@ -49,12 +49,16 @@ class Rounding:
     """How the decoded average is rounded to define the next version."""
 
     tensors: tuple[TensorRounding, ...]
-    error_bounds: ErrorBounds
     coarse_tensor_names: tuple[str, ...]
     """Tensors whose step misses the accuracy floor. The version must not be published."""
     full_noise: Noise
     narrow_noises: list[Noise]
     """As from `UploadFormat.list_narrow_noises`."""
+
+    @property
+    def error_bounds(self) -> ErrorBounds:
+        bounds = [item.error_bound for item in self.tensors]
+        return create_error_bounds(bounds, [item.storage_error for item in self.tensors])
 
 
 def plan_rounding(
@@ -77,9 +81,6 @@ def plan_rounding(
         upload_format.list_narrow_noises(survivor_positions),
     )
     tensors = tuple(map(budget.plan_tensor, range(len(base.tensors))))
-    error_bounds = create_error_bounds(
-        [item.error_bound for item in tensors], [item.storage_error for item in tensors]
-    )
     steps = upload_format.encoding.steps
     coarse_names = tuple(
         tensor.name
@@ -89,7 +90,7 @@ def plan_rounding(
         # Every update is a multiple of the smallest step, so only dropped bits cause noise there.
         if not item.meets_floor and (step > MIN_STEP or is_narrow)
     )
-    return Rounding(tensors, error_bounds, coarse_names, budget.full_noise, budget.narrow_noises)
+    return Rounding(tensors, coarse_names, budget.full_noise, budget.narrow_noises)
 
 
 @dataclass(frozen=True)
