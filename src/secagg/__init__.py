@@ -4,25 +4,30 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from secagg.administration.queries.reader import Client, VersionInfo
     from secagg.model_files import save_model
     from secagg.site.api import Site
     from secagg.site.trainer_state import RestartRequiredError, load_state, save_state
     from secagg.site.training import TrainContext, TrainResult
 
 __all__ = [
+    "Client",
     "RestartRequiredError",
     "Site",
     "TrainContext",
     "TrainResult",
+    "VersionInfo",
     "load_state",
     "save_model",
     "save_state",
 ]
 _MODULE_NAMES = {
+    "Client": "secagg.administration.queries.reader",
     "RestartRequiredError": "secagg.site.trainer_state",
     "Site": "secagg.site.api",
     "TrainContext": "secagg.site.training",
     "TrainResult": "secagg.site.training",
+    "VersionInfo": "secagg.administration.queries.reader",
     "load_state": "secagg.site.trainer_state",
     "save_model": "secagg.model_files",
     "save_state": "secagg.site.trainer_state",

@@ -14,12 +14,14 @@ from secagg.cli.options import (
     FrozenPatterns,
     Job,
     NoFrozen,
+    OperatorPath,
     Timeout,
     create_group,
     select_frozen_patterns,
 )
 from secagg.cli.output import (
     format_time,
+    print_error,
     print_json,
     print_json_array,
     print_line,
@@ -27,13 +29,14 @@ from secagg.cli.output import (
     show_progress,
 )
 from secagg.cli.session import run_with_client
-from secagg.errors import UnavailableError
+from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
 
 if TYPE_CHECKING:
+    from secagg.administration.queries.client import ClusterClient
     from secagg.protocol.manifest import Manifest
 
-app = create_group("List, download and verify versions, and set the base of the next round.")
+app = create_group("List, download, tag and verify versions, and set the base of the next round.")
 
 
 def _get_base_version(manifest: "Manifest") -> int | None:
@@ -107,6 +110,10 @@ def _print_versions_as_json(
             "signed_base_digest": (base := version.manifest.signed_base)
             and base.model_digest.hex(),
             "config": version.manifest.trainer_config,
+            "server_learning_rate": step.learning_rate
+            if (step := version.manifest.server_step)
+            else 1.0,
+            "server_momentum": step.momentum if step else 0.0,
             "published_at": version.manifest.published_at,
         }
         for version in versions
@@ -124,21 +131,106 @@ def download_model(
     directory: ClientPath,
     output: Annotated[Path, typer.Option(help="The safetensors file to write.")],
     version: Annotated[int | None, typer.Option(min=0, help="Default: the newest.")] = None,
+    tag: Annotated[
+        str | None, typer.Option(metavar="NAME", help="The version that this tag names.")
+    ] = None,
+    follow: Annotated[
+        bool,
+        typer.Option(
+            "--follow", help="Keep running, and replace the file when the tag or the head moves."
+        ),
+    ] = False,
+    interval: Annotated[
+        float, typer.Option(min=0.1, max=86_400, metavar="SECONDS", help="Of --follow's checks.")
+    ] = 60.0,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
     job: Job = DEFAULT_JOB,
 ) -> None:
     """Download a version and verify its digest."""
+    import asyncio
+
+    from secagg.administration.queries.client import ClusterClient
+    from secagg.administration.queries.following import follow_model
+
+    if version is not None and (tag is not None or follow):
+        raise ConfigurationError(f"--version {version} excludes --tag and --follow")
+
+    def print_download(manifest: "Manifest") -> None:
+        digests = manifest.model.digest.hex()
+        if manifest.frozen:
+            digests += f" of the trained part, {manifest.frozen.digest.hex()} of the frozen part"
+        print_line(f"Wrote version {manifest.version} to {output} (BLAKE3 {digests}).")
+
+    def print_failure(cause: str) -> None:
+        print_error(f"{cause}\n{output} is unchanged; retrying every {interval:g} s")
+
+    def create_client() -> ClusterClient:
+        return ClusterClient(directory, timeout_seconds=timeout, job=job)
+
+    if follow:
+        asyncio.run(
+            follow_model(create_client, output, tag, interval, print_download, print_failure)
+        )
+    selection = version if tag is None else tag
     with show_progress("Downloading") as report_progress:
         manifest = run_with_client(
             directory,
             timeout,
-            lambda client: client.download_model(output, version, report_progress),
+            lambda client: client.download_model(output, selection, report_progress),
             job=job,
         )
-    digests = manifest.model.digest.hex()
-    if manifest.frozen:
-        digests += f" of the trained part, {manifest.frozen.digest.hex()} of the frozen part"
-    print_line(f"Wrote version {manifest.version} to {output} (BLAKE3 {digests}).")
+    print_download(manifest)
+
+
+TagArgument = Annotated[str, typer.Argument(metavar="NAME")]
+
+
+@app.command("tag")
+def set_tag(
+    directory: OperatorPath,
+    name: TagArgument,
+    version: Annotated[int, typer.Argument(min=0, metavar="VERSION")],
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
+) -> None:
+    """Give a published version a name such as `production`, or move that name to it."""
+    previous = run_with_client(
+        directory, timeout, lambda client: client.change_tag(name, version), job=job
+    )
+    suffix = f", and named version {previous.version} before" if previous else ""
+    print_line(f"The tag {name.lower()} names version {version}{suffix}.")
+
+
+@app.command("untag")
+def delete_tag(
+    directory: OperatorPath,
+    name: TagArgument,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
+) -> None:
+    """Delete a tag. Its version remains."""
+    run_with_client(directory, timeout, lambda client: client.change_tag(name, None), job=job)
+    print_line(f"Deleted the tag {name.lower()}.")
+
+
+@app.command("tags")
+def list_tags(
+    directory: ClientPath,
+    as_json: AsJson = False,
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+    job: Job = DEFAULT_JOB,
+) -> None:
+    """List the tags and their versions."""
+
+    async def read_versions(client: "ClusterClient") -> dict[str, int]:
+        await client.get_head()  # It shows whether the replicas have a quorum.
+        return {name: tag.version for name, tag in sorted((await client.list_tags()).items())}
+
+    versions = run_with_client(directory, timeout, read_versions, job=job)
+    if as_json:
+        print_json(versions)
+    else:
+        print_table(("TAG", "VERSION"), versions.items())
 
 
 def _change_base(

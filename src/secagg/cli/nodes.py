@@ -176,7 +176,7 @@ def recover_cluster(
             else:
                 prompt += (
                     f", and discard versions {discard.version + 1} to {discard.newest_version}"
-                    f"{format_job_suffix(discard.job)}"
+                    f"{format_job_suffix(discard.job)} with their tags"
                 )
         if findings.unreachable_names:
             prompt += (

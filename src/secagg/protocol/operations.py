@@ -6,6 +6,7 @@ from secagg.protocol.jobs import DEFAULT_JOB, JobName
 from secagg.protocol.rounds.waivers import Waiver
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.tags import Tag, TagName
 from secagg.protocol.verdict import Problem
 from secagg.protocol.wire import Document
 
@@ -151,6 +152,12 @@ class ArchiveJob(Command, frozen=True):
     is_archived: bool = True
 
 
+class ChangeTag(Command, frozen=True):
+    name: TagName
+    target: Tag | None
+    """None deletes the tag."""
+
+
 class ChangeCredentials(Command, frozen=True):
     """Adds revocations, and replaces the renewed certificates that nodes deliver."""
 
@@ -166,6 +173,7 @@ OperatorCommand = (
     | ChangeCredentials
     | AllowRetry
     | ChangeBase
+    | ChangeTag
 )
 
 

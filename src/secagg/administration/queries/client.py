@@ -1,6 +1,7 @@
 """The client of the read and operator API. It trusts digests and signatures, not replicas."""
 
 import asyncio
+import contextlib
 import copy
 import io
 import itertools
@@ -10,10 +11,11 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import IO, Literal, Self, TypeVar
+from typing import IO, Any, Literal, Self, TypeVar
 
 from cryptography import x509
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from secagg.administration.directories import find_client_directory
 from secagg.administration.progress import ProgressCallback, ignore_progress
@@ -40,11 +42,14 @@ from secagg.protocol.operations import (
     AttemptRecord,
     AuditPage,
     AuditRecord,
+    ChangeTag,
     ClusterStatus,
     OperatorCommand,
 )
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.storage_status import StorageStatus
+from secagg.protocol.tags import Tag, TagList, describe_unknown_tag, parse_tag_name
+from secagg.protocol.vector.model import Model
 from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
 from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
 from secagg.transport.client import (
@@ -62,8 +67,10 @@ EVIDENCE_PAGE_SIZE = 100
 MAX_ATTEMPT_COUNT = 1000
 HEAD_GRACE_SECONDS = 0.5
 """How long the other replicas may take to report a later head than the first answer."""
+_TAG_VISIBILITY_SECONDS = 3.0
 
 T = TypeVar("T")
+BlobKind = Literal["model", "delta", "base", "frozen"]
 
 
 @dataclass(frozen=True)
@@ -369,15 +376,65 @@ class ClusterClient:
         head = await self.get_head()
         return await self._list_manifests(start, head) if start <= head.manifest.version else []
 
-    async def get_manifest(self, version: int | None = None) -> Manifest:
+    async def get_manifest(self, version: int | str | None = None) -> Manifest:
+        """`version` is a number, a tag's name, or None for the head."""
+        if not isinstance(version, str):
+            return (await self._get_encoded_manifest(version)).manifest
+        name, tags = parse_tag_name(version), await self.list_tags()
+        if (tag := tags.get(name)) is None:
+            raise ConfigurationError(describe_unknown_tag(name, tags))
+        item = await self._get_encoded_manifest(tag.version)
+        if item.digest != tag.manifest_digest:
+            raise ProtocolError(
+                f"tag={name!r} names a version {tag.version} that a recovery has discarded"
+            )
+        return item.manifest
+
+    async def _get_encoded_manifest(self, version: int | None) -> EncodedManifest:
         head = await self.get_head()
         if version is None:
-            return head.manifest
+            return head
         if not 0 <= version <= head.manifest.version:
             raise ConfigurationError(
                 f"version={version} is not published: expected 0 to {head.manifest.version}"
             )
-        return (await self._list_manifests(version, head))[0].manifest
+        return (await self._list_manifests(version, head))[0]
+
+    async def list_tags(self) -> dict[str, Tag]:
+        """Return the newest tags, never older ones than before. Works without a quorum."""
+        answers: list[TagList] = []
+
+        async def ask_replica(endpoint: Endpoint) -> None:
+            body = await self._get_body(endpoint, "/v1/tags")
+            answer = wire.decode_message(body, TagList, endpoint.name)
+            if answer.sequence_number < self.watermark.read_tag_change():
+                raise StaleReplicaError(
+                    f"{endpoint.name} has missed a change of the tags that "
+                    f"{self.directory.data_directory} records"
+                )
+            answers.append(answer)
+
+        await self._request_first(ask_replica)
+        await request_all(self._endpoints[1:], ask_replica, HEAD_GRACE_SECONDS)
+        newest = max(answers, key=lambda answer: answer.sequence_number)
+        self.watermark.record_tag_change(newest.changed_at)
+        return newest.tags
+
+    async def change_tag(self, name: str, version: int | None) -> Tag | None:
+        """Point the tag at `version`, or delete it. Return what it named before."""
+        name, tags = parse_tag_name(name), await self.list_tags()
+        target = None
+        if version is not None:
+            target = Tag(version, (await self._get_encoded_manifest(version)).digest)
+        elif name not in tags:
+            raise ConfigurationError(describe_unknown_tag(name, tags))
+        await self.send_command(ChangeTag(name, target))
+        # The workers that serve reads learn of a commit slightly after the leader confirms it.
+        with contextlib.suppress(TimeoutError, UnavailableError):
+            async with asyncio.timeout(_TAG_VISIBILITY_SECONDS):
+                while (await self.list_tags()).get(name) != target:
+                    await asyncio.sleep(RETRY_DELAY_SECONDS)
+        return tags.get(name)
 
     async def iterate_evidence(
         self, manifests: list[EncodedManifest], *, retry_missing: bool = True
@@ -554,10 +611,21 @@ class ClusterClient:
     async def download_model(
         self,
         output_path: Path,
-        version: int | None = None,
+        version: int | str | None = None,
         report_progress: ProgressCallback = ignore_progress,
     ) -> Manifest:
-        """Replace `output_path` atomically with the verified model of `version` or of the head."""
+        """Write the model that `get_manifest` selects to `output_path`."""
+        manifest = await self.get_manifest(version)
+        await self.write_model_file(manifest, output_path, report_progress)
+        return manifest
+
+    async def write_model_file(
+        self,
+        manifest: Manifest,
+        output_path: Path,
+        report_progress: ProgressCallback = ignore_progress,
+    ) -> None:
+        """Replace `output_path` atomically with the verified model."""
         if output_path.is_symlink():
             output_path = Path(os.path.realpath(output_path))
         is_special = output_path.exists() and not output_path.is_file()
@@ -565,7 +633,6 @@ class ClusterClient:
             raise ConfigurationError(
                 f"output={output_path} is invalid: expected a file in an existing directory"
             )
-        manifest = await self.get_manifest(version)
         temporary_path = output_path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
         try:
             with temporary_path.open("xb") as file:
@@ -576,7 +643,6 @@ class ClusterClient:
         finally:
             temporary_path.unlink(missing_ok=True)
         sync_directory(output_path.parent)
-        return manifest
 
     async def _write_model(
         self, manifest: Manifest, file: IO[bytes], report_progress: ProgressCallback
@@ -584,15 +650,35 @@ class ClusterClient:
         version = manifest.version
         if manifest.frozen is None:
             return await self.download_blob(version, "model", manifest.model, file, report_progress)
-        trained, frozen = io.BytesIO(), io.BytesIO()
-        await self.download_blob(version, "model", manifest.model, trained)
-        await self.download_blob(version, "frozen", manifest.frozen, frozen, report_progress)
-        file.writelines(iterate_joined_chunks(trained.getbuffer(), frozen.getbuffer()))
+        trained = await self.load_part(version, "model", manifest.model)
+        frozen = await self.load_part(version, "frozen", manifest.frozen, report_progress)
+        file.writelines(iterate_joined_chunks(trained.data, frozen.data))
+
+    async def load_arrays(self, manifest: Manifest) -> dict[str, NDArray[Any]]:
+        """Return the verified tensors of both parts. They are writable."""
+        trained = await self.load_part(manifest.version, "model", manifest.model)
+        return trained.get_arrays() | await self.load_frozen_arrays(manifest)
+
+    async def load_frozen_arrays(self, manifest: Manifest) -> dict[str, NDArray[Any]]:
+        if manifest.frozen is None:
+            return {}
+        return (await self.load_part(manifest.version, "frozen", manifest.frozen)).get_arrays()
+
+    async def load_part(
+        self,
+        version: int,
+        kind: BlobKind,
+        blob: wire.BlobRef,
+        report_progress: ProgressCallback = ignore_progress,
+    ) -> Model:
+        file = io.BytesIO()
+        await self.download_blob(version, kind, blob, file, report_progress)
+        return Model(file.getbuffer())
 
     async def download_blob(
         self,
         version: int,
-        kind: Literal["model", "delta", "base", "frozen"],
+        kind: BlobKind,
         blob: wire.BlobRef,
         file: IO[bytes] | None,
         report_progress: ProgressCallback = ignore_progress,

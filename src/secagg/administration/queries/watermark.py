@@ -32,6 +32,8 @@ class _Record(wire.Document, frozen=True):
     """The version and the digest of the newest manifest seen."""
     recovery: RecoveryMark = RecoveryMark()
     """Of the last history in which a majority of the replicas was seen."""
+    tags_changed_at: int = 0
+    """The highest `TagList.changed_at` seen."""
 
 
 @contextlib.contextmanager
@@ -105,6 +107,16 @@ class Watermark:
             record = replace(old, highest_version=max(version, old.highest_version), pin=pin)
             if record != old:
                 write_state_file(self.path, wire.encode(record))
+
+    def read_tag_change(self) -> int:
+        return self._read_record().tags_changed_at
+
+    def record_tag_change(self, changed_at: int) -> None:
+        if changed_at > self.read_tag_change():
+            with self._lock_record():
+                if changed_at > (record := self._read_record()).tags_changed_at:
+                    record = replace(record, tags_changed_at=changed_at)
+                    write_state_file(self.path, wire.encode(record))
 
     def record_recovery(self, mark: RecoveryMark) -> None:
         """A majority of the replicas must follow `mark`."""

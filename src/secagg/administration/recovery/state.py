@@ -51,6 +51,7 @@ def create_recovered_state(
         leader="",
         sequence_number=_advance_counter(state.sequence_number, recovery_count),
         updated_at=now,
+        tags_changed_at=_advance_counter(state.sequence_number, recovery_count),
         slot_at=None,
         attempt=None,
         last_attempt=None,
@@ -131,6 +132,7 @@ def discard_later_versions(
         earlier_state.adopt_federation(state),
         job=job,
         is_archived=state.is_archived,
+        tags={name: tag for name, tag in state.tags.items() if tag.version <= version},
         attempt_count=state.attempt_count,
         sequence_number=state.sequence_number,
     )

@@ -32,6 +32,7 @@ from secagg.protocol.incarnation import MAX_ATTEMPT, RecoveryMark
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.rounds.state import get_attempt_key
+from secagg.protocol.tags import TagList
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
 from secagg.storage.blobs import BlobReader
 from secagg.transport.client import RECOVERY_HEADER, UNCONFIRMED_HEADER, Params
@@ -82,6 +83,7 @@ class QueryHandlers:
             web.get("/v1/catch-ups/{base}/{version}", self.send_catch_up),
             web.get("/v1/catch-ups/{base}/{version}/{digest}", self.send_catch_up),
             web.get("/v1/evidence", _pace_queries(self.send_evidence_page)),
+            web.get("/v1/tags", self.send_tags),
             web.get("/v1/policy", self.send_policy),
             web.get("/v1/rosters", self.send_roster_list),
             web.get("/v1/rosters/{digest}", self.send_roster),
@@ -225,6 +227,17 @@ class QueryHandlers:
 
         return create_response(
             await asyncio.gather(*map(repair_if_corrupt, manifests, blobs, contents))
+        )
+
+    async def send_tags(self, request: web.Request) -> web.Response:
+        if (state := self._services.follower.state) is None:
+            raise UnavailableError("this node has no state yet")
+        return create_response(
+            TagList(
+                tags=state.tags,
+                changed_at=state.tags_changed_at,
+                sequence_number=state.sequence_number,
+            )
         )
 
     async def send_policy(self, request: web.Request) -> web.Response:

@@ -17,6 +17,7 @@ from secagg.protocol.operations import (
     ChangeCredentials,
     ChangeMembership,
     ChangeSettings,
+    ChangeTag,
     CreateJob,
     OperatorCommand,
 )
@@ -76,6 +77,11 @@ def _describe_values(view: StateView, command: OperatorCommand) -> dict[str, obj
             values |= asdict(command.settings) | asdict(policy)
         case ArchiveJob():
             values["is_archived"] = command.is_archived
+        case ChangeTag():
+            previous = view.state.tags.get(command.name)
+            values["tag"] = command.name
+            values["version"] = command.target.version if command.target else None
+            values["previous_version"] = previous.version if previous else None
         case ChangeBase():
             values["base"] = command.signed_base.description
         case ChangeCredentials():

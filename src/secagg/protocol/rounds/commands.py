@@ -15,6 +15,7 @@ from secagg.protocol.operations import (
     ChangeCredentials,
     ChangeMembership,
     ChangeSettings,
+    ChangeTag,
 )
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.incarnations import install_incarnation
@@ -25,12 +26,18 @@ from secagg.protocol.rounds.view import StateView
 from secagg.protocol.rounds.waivers import remove_waived_sums
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase, verify_base
+from secagg.protocol.tags import MAX_TAG_COUNT
 from secagg.protocol.wire import compute_digest, create_blob_ref, encode, format_fingerprint
 
 
 def apply_command(
     view: StateView,
-    command: ChangeSettings | ChangeMembership | ChangeCredentials | AllowRetry | ArchiveJob,
+    command: ChangeSettings
+    | ChangeMembership
+    | ChangeCredentials
+    | AllowRetry
+    | ArchiveJob
+    | ChangeTag,
 ) -> Proposal:
     match command:
         case ChangeSettings():
@@ -42,6 +49,8 @@ def apply_command(
             return Proposal(replace(view.state, settings=replace(view.state.settings, **changes)))
         case ArchiveJob():
             return Proposal(replace(view.state, is_archived=command.is_archived))
+        case ChangeTag():
+            return Proposal(_change_tag(view.state, command))
         case AllowRetry():
             abort_count = min(view.state.abort_count, 1)  # Ends a backoff, but not the cadence.
             return Proposal(replace(_apply_waiver(view, command), abort_count=abort_count))
@@ -49,6 +58,22 @@ def apply_command(
             return _change_membership(view, command)
         case ChangeCredentials():
             return _change_credentials(view, command)
+
+
+def _change_tag(state: ClusterState, command: ChangeTag) -> ClusterState:
+    tags = {name: tag for name, tag in state.tags.items() if name != command.name}
+    if (target := command.target) is not None:
+        if target.version > (head_version := state.head_manifest.version):
+            raise ConfigurationError(
+                f"version={target.version} is not published: expected 0 to {head_version}"
+            )
+        if len(tags) >= MAX_TAG_COUNT:
+            raise ConfigurationError(
+                f"the job has {len(tags)} other tags, expected fewer than {MAX_TAG_COUNT}; "
+                "delete one with `secagg model untag`"
+            )
+        tags[command.name] = target
+    return replace(state, tags=tags, tags_changed_at=state.sequence_number + 1)
 
 
 def _apply_waiver(view: StateView, command: AllowRetry) -> ClusterState:

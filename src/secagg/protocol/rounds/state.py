@@ -48,6 +48,7 @@ from secagg.protocol.rounds.known_sums import BaseId, KnownSums
 from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.tags import Tag
 from secagg.protocol.vector.forecast import Forecast
 from secagg.protocol.vector.outliers import Limits, Size
 from secagg.protocol.vector.size_report import SizeSummary
@@ -314,6 +315,9 @@ class ClusterState(FederationState, frozen=True, kw_only=True):
     """For each tensor, how many more attempts give it extra bits. Empty if all are 0."""
     signed_waivers: tuple[bytes, ...] = ()
     """The authority's waivers of the retry rule for the current base."""
+    tags: dict[str, Tag] = {}  # noqa: RUF012 - msgspec copies the default
+    tags_changed_at: int = 0
+    """As `TagList.changed_at`."""
 
     def adopt_federation(self, federation: FederationState) -> "ClusterState":
         """Apply what other jobs' commits have changed. Return this object if they changed none."""
