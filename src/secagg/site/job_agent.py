@@ -98,7 +98,11 @@ class JobAgent:
             lambda: training_time.milliseconds,
         )
         self._frozen = FrozenDownloader(
-            connection, frozen_cache, observer, self._downloader.restart_refresh
+            connection,
+            self._link.download,
+            frozen_cache,
+            observer,
+            self._downloader.restart_refresh,
         )
         trainer_directory = job_directory.absolute() / TRAINER_DIRECTORY_NAME
         trainer_directory.mkdir(mode=0o700, exist_ok=True)

@@ -25,6 +25,7 @@ from secagg.site.models.download_plan import (
 from secagg.site.models.model_cache import ModelCache
 from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.link import Link
+from secagg.site.network.link_queue import PreemptedError
 from secagg.site.observer import SiteObserver
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -241,12 +242,18 @@ class Downloader:
         return True
 
     async def _download(self, step: Step, endpoint: Endpoint) -> None:
+        while True:
+            with contextlib.suppress(PreemptedError):
+                return await self._download_remainder(step, endpoint)
+
+    async def _download_remainder(self, step: Step, endpoint: Endpoint) -> None:
         offset, size = self._models.get_downloaded_size(step.blob), step.blob.size
         if offset >= size:
             return
         if offset == 0:
             self._started_blobs.add(step.blob)
         downlink = self._link.download
+        await downlink.wait_for_turn(size - offset)
         await downlink.end_probes(size - offset)
         async with self._connection.client.open_response(
             endpoint,

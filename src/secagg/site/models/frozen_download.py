@@ -11,6 +11,8 @@ import logging
 from collections.abc import Callable
 from typing import NoReturn
 
+import aiohttp
+
 from secagg.concurrency import (
     get_monotonic_time,
     run_in_thread_to_completion,
@@ -23,6 +25,8 @@ from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BlobRef
 from secagg.site.models.frozen_cache import FrozenCache, FrozenPart
 from secagg.site.network.job_connection import JobConnection
+from secagg.site.network.link import Direction
+from secagg.site.network.link_queue import PreemptedError
 from secagg.site.observer import SiteObserver
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -39,12 +43,14 @@ class FrozenDownloader:
     def __init__(
         self,
         connection: JobConnection,
+        downlink: Direction,
         cache: FrozenCache,
         observer: SiteObserver,
         on_downloaded: Callable[[], None],
     ) -> None:
         """`on_downloaded` is called when a part that was incomplete has been verified."""
         self._connection = connection
+        self._downlink = downlink
         self._cache = cache
         self._observer = observer
         self._on_downloaded = on_downloaded
@@ -126,6 +132,8 @@ class FrozenDownloader:
         while self._cache.get_downloaded_size(blob) < blob.size:
             try:
                 await self._connection.call(functools.partial(self._download_range, blob))
+            except PreemptedError:
+                continue
             except RequestError as error:
                 if error.code is not ErrorCode.BUSY:
                     raise
@@ -148,6 +156,7 @@ class FrozenDownloader:
         size = min(max(int(self._rate * _RANGE_SECONDS), _MIN_RANGE_BYTES), _MAX_RANGE_BYTES)
         if (size := min(size, blob.size - start)) <= 0:
             return
+        await self._downlink.wait_for_turn(size, is_background=True)
         if get_monotonic_time() > self._logged_at + _PROGRESS_LOG_SECONDS:
             self._logged_at = get_monotonic_time()
             logger.info(
@@ -167,7 +176,13 @@ class FrozenDownloader:
             if response.status != 206 or response.content_length != size:
                 raise ProtocolError(f"{endpoint.name} did not answer with the requested range")
             started_at = get_monotonic_time()
-            async for chunk in response.content.iter_any():
-                self._cache.append_download(blob, chunk)
-                self._observer.on_transferred(downloaded_bytes=len(chunk))
+            await self._downlink.run_background_transfer(
+                size, self._store_body(blob, response.content)
+            )
             self._rate = int(size / max(get_monotonic_time() - started_at, 1e-3))
+
+    async def _store_body(self, blob: BlobRef, body: aiohttp.StreamReader) -> None:
+        async for chunk in body.iter_any():
+            self._cache.append_download(blob, chunk)
+            self._downlink.add_bytes(len(chunk), is_background=True)
+            self._observer.on_transferred(downloaded_bytes=len(chunk))

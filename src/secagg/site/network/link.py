@@ -8,6 +8,9 @@ round after an announcement.
 
 A transfer that falls far below the previous rate continues on a new connection, once, and on
 another node if the rest would be slow. The abandoned connection does not lower the rate.
+
+The jobs of a site share one estimate for each direction. One transfer at a time measures it, and
+counts the bytes of all jobs.
 """
 
 import asyncio
@@ -23,9 +26,10 @@ from secagg.concurrency import (
     run_until_first_raises,
     run_until_first_returns,
     sleep_excluding_stalls,
+    wait_until_cancelled,
 )
 from secagg.errors import ProtocolError, UnavailableError
-from secagg.protocol.messages import Endpoint, Status
+from secagg.protocol.messages import Endpoint, Status, UploadState
 from secagg.protocol.rounds.pacing import (
     MIN_QUEUED_BYTES,
     RATE_VARIATION,
@@ -42,6 +46,7 @@ from secagg.protocol.rounds.rates import (
 from secagg.protocol.settings import Settings
 from secagg.site.network.connection import get_request_timeout
 from secagg.site.network.job_connection import JobConnection
+from secagg.site.network.link_queue import LinkQueue, QueuedTransfer
 from secagg.site.network.probes import (
     PROBE_COUNT,
     get_probe_sizes,
@@ -58,6 +63,9 @@ _EXPIRY_ROUND_COUNT = 8
 _UPLOAD_MARGIN = 1.25
 """The trainer's deadline leaves this multiple of the upload's predicted duration."""
 _LAG_INTERVAL_SECONDS = 0.1
+_STALL_CHUNK_COUNT = 4
+_STALL_HEARTBEAT_COUNT = 2
+"""A transfer blocks no other once it has been idle for both of these. Nodes read in batches."""
 
 
 def _get_window_seconds(status: Status) -> float:
@@ -86,21 +94,28 @@ def _measure_loop_lag(add_delay: Callable[[float], None]) -> Iterator[None]:
         timer.cancel()
 
 
-@dataclass
 class DirectionState:
     """What all jobs of a site know about its uplink or its downlink."""
 
-    estimator: RateEstimator = field(default_factory=RateEstimator)
-    needs_probes: bool = True
-    probe_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-    is_measuring: bool = False
-    """Whether a transfer uses `estimator`. It then also counts the bytes of other jobs."""
+    def __init__(self) -> None:
+        self.estimator = RateEstimator()
+        self.queue = LinkQueue(lambda: self.estimator.peak_rate)
+        self.needs_probes = True
+        self.probe_lock = asyncio.Lock()
+        self.prober: Direction | None = None
+        """The last holder of `probe_lock`."""
+        self.measurer: Direction | None = None
+        """The job whose transfer uses `estimator`."""
+        self.byte_count = 0
+        """Of all transfers. A probe during which it grows did not have the whole link."""
 
 
 @dataclass(frozen=True)
 class LinkState:
     download: DirectionState = field(default_factory=DirectionState)
     upload: DirectionState = field(default_factory=DirectionState)
+    links: list["Link"] = field(default_factory=list)
+    """One for each job."""
 
 
 class Direction:
@@ -111,13 +126,18 @@ class Direction:
         connection: JobConnection,
         send_probe: Callable[[Endpoint, int], Coroutine[Any, Any, None]],
         state: DirectionState,
+        get_deadline: Callable[[], float],
+        get_competing_size: Callable[[], float] = lambda: 0,
         *,
         is_buffered: bool,
     ) -> None:
         self.estimator = state.estimator
         self._state = state
-        self._is_unmeasured = False
-        """Whether this job's transfer began during that of another job."""
+        self._transfer = QueuedTransfer(get_deadline, self._get_stall_seconds)
+        self._background = QueuedTransfer(
+            lambda: math.inf, self._get_stall_seconds, is_background=True
+        )
+        self._get_competing_size = get_competing_size
         self._connection, self._send_probe, self._is_buffered = connection, send_probe, is_buffered
         self._interrupted_at_node: Endpoint | None = None
         self._was_replaced = False
@@ -147,36 +167,90 @@ class Direction:
         self._connection.changed.notify()
 
     async def end_probes(self, transfer_size: int) -> None:
-        """Let the probe in flight finish before a transfer that is large enough to replace it."""
-        if transfer_size >= MIN_MEASURED_BYTES:
-            async with self._state.probe_lock:
-                self._state.needs_probes = False
+        """Let the probe in flight finish before a transfer that is large enough to replace it.
 
-    def add_bytes(self, byte_count: int) -> None:
-        if self._state.is_measuring or not self._is_unmeasured:
+        Another job's probe may never finish, for example if no node has that job's model.
+        """
+        state = self._state
+        if transfer_size >= MIN_MEASURED_BYTES:
+            with contextlib.suppress(TimeoutError):
+                timeout_seconds = None if state.prober is self else STALL_SECONDS
+                async with asyncio.timeout(timeout_seconds), state.probe_lock:
+                    pass
+            state.needs_probes = False
+
+    def _get_stall_seconds(self) -> float:
+        status = self._connection.status
+        if status is None or not self.rate:
+            return STALL_SECONDS
+        heartbeat_seconds = Settings(round_seconds=status.round_seconds).heartbeat_seconds
+        return max(
+            _STALL_HEARTBEAT_COUNT * heartbeat_seconds, _STALL_CHUNK_COUNT * CHUNK_BYTES / self.rate
+        )
+
+    def get_effective_rate(self, size: int) -> int:
+        """Return the rate that includes the wait for other jobs, so that a node paces for it."""
+        competing_size = self._get_competing_size()
+        return int(self.rate * size / (size + competing_size)) if competing_size else self.rate
+
+    async def wait_for_turn(self, size: int, *, is_background: bool = False) -> None:
+        transfer = self._background if is_background else self._transfer
+        await self._state.queue.wait_for_turn(transfer, size)
+
+    def add_bytes(self, byte_count: int, *, is_background: bool = False) -> None:
+        (self._background if is_background else self._transfer).add_bytes(byte_count)
+        self._state.byte_count += byte_count
+        if self._state.measurer is not None:
             self.estimator.add_bytes(byte_count, get_monotonic_time())
+
+    def add_local_delay(self, seconds: float) -> None:
+        if self._state.measurer is self:
+            self.estimator.add_local_delay(seconds)
+
+    async def run_background_transfer(self, size: int, transfer: Coroutine[Any, Any, None]) -> None:
+        """Like `run_transfer`, but it does not measure the link."""
+        queue = self._state.queue
+        with contextlib.closing(transfer), queue.occupy_link(self._background, size):
+            await run_until_first_returns(transfer, queue.raise_when_preempted(self._background))
 
     async def run_transfer(
         self, endpoint: Endpoint, size: int, transfer: Coroutine[Any, Any, None]
     ) -> None:
         """Measure `transfer`, which calls `add_bytes` for `size` bytes.
 
+        Raises PreemptedError if another job's transfer comes first.
+
         Raises UnavailableError if its connection is far slower than the link, as when BBR infers a
         policer from losses. `Connection.call` then repeats the request. That next connection is
         kept, because a second slow one shows the link's own rate.
         """
-        self._is_unmeasured = self._state.is_measuring
-        if self._is_unmeasured:
-            return await transfer
-        self._state.is_measuring = True
-        try:
-            await self._measure_transfer(endpoint, size, transfer)
-        finally:
-            self._state.is_measuring = False
+        state = self._state
+        with contextlib.closing(transfer), state.queue.occupy_link(self._transfer, size):
+            if not self._claim_estimator():
+                return await run_until_first_returns(
+                    transfer, state.queue.raise_when_preempted(self._transfer)
+                )
+            try:
+                await self._measure_transfer(endpoint, size, transfer)
+            finally:
+                if state.measurer is self:
+                    state.measurer = None
+
+    def _claim_estimator(self) -> bool:
+        """A transfer takes over from a stalled one, and a large one from any."""
+        state, now = self._state, get_monotonic_time()
+        if (other := state.measurer) is not None:
+            if other._transfer.is_stalled(now):
+                self.estimator.discard_transfer()
+            elif self._transfer.is_exempt or self._transfer.is_stalled(now):
+                return False
+        state.measurer = self
+        return True
 
     async def _measure_transfer(
         self, endpoint: Endpoint, size: int, transfer: Coroutine[Any, Any, None]
     ) -> None:
+        state = self._state
         if self._interrupted_at_node not in (None, endpoint):
             self.estimator.discard_transfer()
         is_replacement = self._was_replaced
@@ -187,17 +261,18 @@ class Direction:
             is_buffered=self._is_buffered,
             sustained_seconds=self._get_sustained_seconds(),
         )
-        timeouts = (
-            [self._raise_when_slower(size, min_rate, has_rate=self.rate > 0)] if min_rate else []
-        )
+        watchers = [state.queue.raise_when_preempted(self._transfer)]
+        if min_rate:
+            watchers.append(self._raise_when_slower(size, min_rate, has_rate=self.rate > 0))
         try:
-            with _measure_loop_lag(self.estimator.add_local_delay):
-                await run_until_first_returns(transfer, *timeouts)
+            with _measure_loop_lag(self.add_local_delay):
+                await run_until_first_returns(transfer, *watchers)
         except asyncio.CancelledError:
-            if is_replacement:
+            if is_replacement and state.measurer is self:
                 self.estimator.abandon_transfer(CHUNK_BYTES, get_monotonic_time())
             raise
-        self.estimator.finish_transfer(get_monotonic_time())
+        if state.measurer is self:
+            self.estimator.finish_transfer(get_monotonic_time())
         self._interrupted_at_node = None
 
     def _get_min_rate(self, size: int) -> float:
@@ -216,6 +291,8 @@ class Direction:
         elapsed_seconds, timeout_seconds = 0.0, STALL_SECONDS
         while elapsed_seconds < timeout_seconds:
             await sleep_excluding_stalls(timeout_seconds - elapsed_seconds)
+            if self._state.measurer is not self:
+                await wait_until_cancelled()
             elapsed_seconds = timeout_seconds
             timeout_seconds = self.estimator.byte_count / min_rate
         self._was_replaced = True
@@ -250,11 +327,15 @@ class Direction:
         probes = iterate_probes(self._time_probe, *get_probe_sizes(transfer_size))
         # Inconclusive probes must not undo what a transfer has proven.
         known_max_rate = self.estimator.max_rate
+        byte_count = self._state.byte_count
         for probe_count in range(1, PROBE_COUNT + 1):
             async with self._state.probe_lock:
-                if not self.needs_probes:
+                self._state.prober = self
+                if not self.needs_probes or self._state.queue.is_busy:
                     return
                 rate, proven_rate, max_rate = await anext(probes)
+                if self._state.byte_count != byte_count:
+                    max_rate = math.inf
                 # Each direction has half of the time, and the link may become slower.
                 is_fast = not is_slow(
                     settings.upload_window_seconds / 2 / RATE_VARIATION,
@@ -290,10 +371,57 @@ class Link:
         """The jobs of a site pass one `state`, so that any transfer measures the link for all."""
         self._connection, self._observer = connection, observer
         state = state or LinkState()
+        self._links = state.links
+        self._links.append(self)
+        self._run = b""
+        self._deadline = math.inf
+        """The upload deadline of `_run`, in monotonic time."""
         self.download = Direction(
-            connection, self._send_download_probe, state.download, is_buffered=False
+            connection,
+            self._send_download_probe,
+            state.download,
+            self._get_deadline,
+            is_buffered=False,
         )
-        self.upload = Direction(connection, self._send_upload_probe, state.upload, is_buffered=True)
+        self.upload = Direction(
+            connection,
+            self._send_upload_probe,
+            state.upload,
+            self._get_deadline,
+            self.get_competing_upload_size,
+            is_buffered=True,
+        )
+
+    def set_deadline(self, run: bytes, seconds_left: float) -> None:
+        self._run = run
+        self._deadline = get_monotonic_time() + seconds_left
+
+    def _get_deadline(self) -> float:
+        status = self._connection.status
+        if status is None or status.run is None:
+            return math.inf
+        if status.run != self._run:  # The site is about to join it.
+            return get_monotonic_time() + _get_window_seconds(status)
+        return self._deadline
+
+    def _get_pending_upload_size(self) -> int:
+        """Return the size of the upload that this job's open attempt will put into the queue."""
+        status = self._connection.status
+        if status is None or status.run is None or status.upload_state is not UploadState.PENDING:
+            return 0
+        is_queued = status.exclusion is None and status.upload_bytes >= MIN_QUEUED_BYTES
+        return status.upload_bytes if is_queued else 0
+
+    def get_competing_upload_size(self) -> int:
+        """Return the bytes of other jobs that precede this job's upload if all start last."""
+        if len(self._links) == 1 or not (own_size := self._get_pending_upload_size()):
+            return 0
+        size, deadline = own_size, self._get_deadline()
+        for link in sorted(self._links, key=Link._get_deadline, reverse=True):
+            start_time = deadline - _UPLOAD_MARGIN * get_transfer_seconds((size, self.upload.rate))
+            if link is not self and start_time < link._get_deadline() <= deadline:
+                size += link._get_pending_upload_size()
+        return size - own_size
 
     @property
     def is_slow(self) -> bool:
@@ -311,7 +439,8 @@ class Link:
         """Return the time that masking, sending and committing the upload may take."""
         if (status := self._connection.status) is None:
             return 0.0
-        seconds = get_transfer_seconds((status.upload_bytes, self.upload.rate))
+        size = status.upload_bytes + self.get_competing_upload_size()
+        seconds = get_transfer_seconds((size, self.upload.rate))
         commit_seconds = Settings(round_seconds=status.round_seconds).liveness_timeout_seconds / 2
         return _UPLOAD_MARGIN * seconds + commit_seconds
 

@@ -218,6 +218,7 @@ class RunHandler:
 
     async def _join_run(self, request: KeysRequest) -> _Run | None:
         descriptor = decode(request.descriptor, Descriptor)
+        self._link.set_deadline(compute_digest(request.descriptor), request.seconds_left)
         if descriptor.sequence_number == self._guard.state.run_sequence_number:
             return None
         if descriptor.federation_id != self._config.federation_id:

@@ -15,6 +15,7 @@ from secagg.protocol.wire import BytesLike, decode
 from secagg.site.network.connection import get_request_timeout
 from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.link import Direction
+from secagg.site.network.link_queue import PreemptedError
 from secagg.site.observer import SiteObserver
 from secagg.transport.client import CHUNK_BYTES
 from secagg.transport.errors import ErrorCode, RequestError
@@ -82,13 +83,16 @@ class UploadTransfer:
     async def _keep_upload(self, endpoint: Endpoint) -> NoReturn:
         """Send what the node lacks, and repeat that if it loses the upload."""
         while True:
-            if (progress := await self._get_progress(endpoint)) is not None:
-                await self._complete_upload(endpoint, progress)
-            await asyncio.sleep(_POLL_HEARTBEATS * self._connection.heartbeat_seconds)
+            await self._uplink.wait_for_turn(self.bytes_left)
+            with contextlib.suppress(PreemptedError):
+                if (progress := await self._get_progress(endpoint)) is not None:
+                    await self._complete_upload(endpoint, progress)
+                await asyncio.sleep(_POLL_HEARTBEATS * self._connection.heartbeat_seconds)
 
     async def _get_progress(self, endpoint: Endpoint) -> UploadProgress | None:
         """Return None if the node refuses an upload that may be committed already."""
-        params = {"sent": self._sent_size, "rate": self._uplink.rate}
+        rate = self._uplink.get_effective_rate(self._upload.size)
+        params = {"sent": self._sent_size, "rate": rate}
         try:
             body = await self._connection.client.request(
                 endpoint, "POST", self._path, params=params
@@ -153,7 +157,7 @@ class UploadTransfer:
             except Exception as error:
                 self._source_error = error
                 raise
-            self._uplink.estimator.add_local_delay(get_monotonic_time() - started_at)
+            self._uplink.add_local_delay(get_monotonic_time() - started_at)
             end = offset + len(block)
             reading = (
                 loop.run_in_executor(None, upload.read_from, end) if end < upload.size else None

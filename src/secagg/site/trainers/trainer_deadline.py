@@ -69,7 +69,8 @@ class TrainerDeadline:
         transfer_seconds = self._transfer_reserve_seconds = link.get_upload_reserve_seconds()
         slack_seconds = seconds_left - get_transfer_seconds(
             (
-                self._estimate_upload_size(status, integer_fraction),
+                self._estimate_upload_size(status, integer_fraction)
+                + link.get_competing_upload_size(),
                 link.upload.rate,
             )
         )
