@@ -6,12 +6,14 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from secagg.administration.queries.reader import Client, VersionInfo
     from secagg.model_files import save_model
+    from secagg.protocol.evaluation import Ratio
     from secagg.site.api import Site
     from secagg.site.trainer_state import RestartRequiredError, load_state, save_state
     from secagg.site.training import TrainContext, TrainResult
 
 __all__ = [
     "Client",
+    "Ratio",
     "RestartRequiredError",
     "Site",
     "TrainContext",
@@ -23,6 +25,7 @@ __all__ = [
 ]
 _MODULE_NAMES = {
     "Client": "secagg.administration.queries.reader",
+    "Ratio": "secagg.protocol.evaluation",
     "RestartRequiredError": "secagg.site.trainer_state",
     "Site": "secagg.site.api",
     "TrainContext": "secagg.site.training",

@@ -23,7 +23,7 @@ from secagg.protocol.settings import Settings
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.site.checks.check import SiteCheck, evaluate_deadline
 from secagg.site.checks.deadline_estimate import DeadlineEstimate
-from secagg.site.processes.trainer_child import TrainerCommand
+from secagg.site.processes.trainer_options import TrainerCommand
 from secagg.site.rounds.guard import open_guard
 from tests.protocol.test_pacing import PACING
 from tests.support.commands import COMMAND, read_json_output, run_command

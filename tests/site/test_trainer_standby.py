@@ -9,8 +9,9 @@ import psutil
 import pytest
 
 from secagg import TrainContext
-from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
+from secagg.site.processes.trainer_child import TrainerChild
 from secagg.site.processes.trainer_client import TrainerClient
+from secagg.site.processes.trainer_options import TrainerCommand
 from secagg.site.trainers.state_generations import StateGenerations
 from secagg.site.training import TrainerError
 from tests.integration.deployment import REPOSITORY_PATH

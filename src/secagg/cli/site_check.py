@@ -5,8 +5,15 @@ import contextlib
 from secagg.administration.progress import ProgressCallback
 from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, Job, SitePath, Timeout
 from secagg.cli.output import print_json, print_line, show_progress
-from secagg.cli.sites import Proxy, TrainerArguments, TrainerReference, import_numpy_without_threads
-from secagg.errors import SecaggError
+from secagg.cli.sites import (
+    Evaluators,
+    Proxy,
+    Tasks,
+    TrainerArguments,
+    TrainerReference,
+    import_numpy_without_threads,
+)
+from secagg.errors import ConfigurationError, SecaggError
 from secagg.protocol.jobs import DEFAULT_JOB
 
 _STDERR_DESCRIPTOR = 2
@@ -14,19 +21,24 @@ _STDERR_DESCRIPTOR = 2
 
 def check_site(
     directory: SitePath,
-    trainer: TrainerReference,
+    trainer: TrainerReference = None,
     trainer_arguments: TrainerArguments = None,
+    tasks: Tasks = None,
+    evaluators: Evaluators = None,
     proxy: Proxy = None,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
     as_json: AsJson = False,
     job: Job = DEFAULT_JOB,
 ) -> None:
-    """Test credentials, nodes, link and trainer, and estimate whether the deadline is met."""
+    """Test credentials, nodes, link and functions, and estimate whether the deadline is met."""
+    if not (trainer or tasks or evaluators):
+        raise ConfigurationError("pass --trainer MODULE:FUNCTION, --task or --evaluator")
     import_numpy_without_threads()
     from secagg.administration.directories import require_site_directory
     from secagg.site.checks.check import Finding, Outcome, SiteCheck
     from secagg.site.processes.agent_loop import run_until_sigterm
-    from secagg.site.processes.trainer_child import TrainerCommand
+    from secagg.site.processes.function_commands import parse_function_options
+    from secagg.site.processes.trainer_options import TrainerCommand
 
     findings: list[Finding] = []
     progress_stack = contextlib.ExitStack()
@@ -46,23 +58,31 @@ def check_site(
                 print_line(f"{'':<21} Remedy: {finding.remedy}")
 
     # What the trainer prints must not corrupt the JSON.
-    command = TrainerCommand(
-        trainer, trainer_arguments or (), _STDERR_DESCRIPTOR if as_json else None, job
-    )
+    stdout = _STDERR_DESCRIPTOR if as_json else None
+    arguments = trainer_arguments or ()
+    functions = parse_function_options(tasks or (), evaluators or (), [job], arguments, stdout)
+    for item in functions:
+        if item.job != job:
+            raise ConfigurationError(
+                f"check the evaluator of job={item.job!r} with --job {item.job}"
+            )
     with progress_stack:
         check = SiteCheck(
             require_site_directory(directory),
-            command,
+            TrainerCommand(trainer, arguments, stdout, job) if trainer else None,
             report_finding,
             report_progress,
             proxy,
             timeout,
+            functions,
         )
         run_until_sigterm(check.run)
     if as_json:
         print_json(findings)
     if findings[-1].outcome is Outcome.FAILED:
         raise SecaggError(f"this site is not ready: the {findings[-1].check} check failed")
-    if not as_json:
+    if not as_json and trainer is None:
+        print_line("This site is ready.")
+    elif not as_json:
         is_safe = findings[-1].outcome is Outcome.OK
         print_line(f"This site {'will make' if is_safe else 'may miss'} the deadline.")

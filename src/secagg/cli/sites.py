@@ -24,8 +24,22 @@ from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 
 app = create_group("Enroll and run one site.")
 
+Tasks = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--task", metavar="NAME=MODULE:FUNCTION", help="A task for `secagg sum`. Repeatable."
+    ),
+]
+Evaluators = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--evaluator",
+        metavar="[JOB=]MODULE:FUNCTION",
+        help="For `secagg evaluate`. Without JOB, it serves each job that this site trains.",
+    ),
+]
 TrainerReference = Annotated[
-    str,
+    str | None,
     typer.Option(
         "--trainer", metavar="MODULE:FUNCTION", help="Imported from the working directory."
     ),
@@ -57,8 +71,6 @@ def _parse_trainers(default_reference: str | None, assignments: Sequence[str]) -
         if validate_job_name(job) in references:
             raise ConfigurationError(f"job={job!r} has two trainers, expected one")
         references[job] = reference
-    if not references:
-        raise ConfigurationError("pass --trainer MODULE:FUNCTION, or --job NAME=MODULE:FUNCTION")
     return references
 
 
@@ -73,6 +85,8 @@ def run_site(
         list[str] | None,
         typer.Option("--job", metavar="NAME=MODULE:FUNCTION", help="A job's trainer. Repeatable."),
     ] = None,
+    tasks: Tasks = None,
+    evaluators: Evaluators = None,
     until_version: Annotated[
         int | None, typer.Option(min=0, help="Exit once every job has this version.")
     ] = None,
@@ -80,16 +94,21 @@ def run_site(
     log_format: LogFormat = None,
     log_level: LogLevel = None,
 ) -> None:
-    """Train in every attempt that samples this site.
+    """Train in every attempt that samples this site, and answer the tasks that it offers.
 
-    Trainers are imported from the working directory.
+    The functions are imported from the working directory.
     """
     references = _parse_trainers(trainer, jobs or ())
+    if not (references or tasks or evaluators):
+        raise ConfigurationError(
+            "pass --trainer MODULE:FUNCTION, or --job NAME=MODULE:FUNCTION, --task or --evaluator"
+        )
     import_numpy_without_threads()
     from secagg.administration.directories import require_site_directory
     from secagg.identity.certificates import create_subject, load_certificate
     from secagg.site.processes.agent_loop import run_with_trainer_children
-    from secagg.site.processes.trainer_child import TrainerCommand
+    from secagg.site.processes.function_commands import parse_function_options
+    from secagg.site.processes.trainer_options import TrainerCommand
 
     site = require_site_directory(directory)
     configure_logging(site.config.name, log_format=log_format, log_level=log_level)
@@ -103,6 +122,9 @@ def run_site(
     commands = [
         TrainerCommand(item, trainer_arguments or (), job=job) for job, item in references.items()
     ]
+    commands += parse_function_options(
+        tasks or (), evaluators or (), list(references), trainer_arguments or ()
+    )
     run_with_trainer_children(site, commands, proxy, until_version)
 
 

@@ -107,6 +107,25 @@ def encode_values(values: object) -> EncodedValues:
     return EncodedValues(layout, total.to_bytes(size, "little", signed=True))
 
 
+def join_values(parts: Mapping[str, EncodedValues]) -> EncodedValues:
+    """Return the arrays of all parts, each with its part's key as a prefix of its name."""
+    layout: list[ArraySpec] = []
+    slots, slot_bits, counters = 0, 0, b""
+    for prefix, part in sorted(parts.items()):
+        layout += [ArraySpec(prefix + item.name, item.shape) for item in part.layout]
+        size = _SLOT_BYTES * _count_values(part.layout)
+        part_slots = int.from_bytes(part.data[:size], "little", signed=True)
+        part_counters = (int.from_bytes(part.data, "little", signed=True) - part_slots) >> 8 * size
+        counters += part_counters.to_bytes(len(part.data) - size, "little")
+        slots += part_slots << slot_bits
+        slot_bits += 8 * size
+    if problem := _find_layout_problem(tuple(layout)):
+        raise InvalidValuesError(f"the result for all models together is invalid: {problem}")
+    total = slots + (int.from_bytes(counters, "little") << slot_bits)
+    size = get_encoded_size(tuple(layout))
+    return EncodedValues(tuple(layout), total.to_bytes(size, "little", signed=True))
+
+
 def decode_sums(layout: Layout, data: BytesLike) -> dict[str, NDArray[Any]]:
     """Return each array's sum from the sum of `EncodedValues.data`.
 

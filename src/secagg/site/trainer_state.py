@@ -23,6 +23,7 @@ CUSTOM_STATE_NAME = "secagg-state.bin"
 STATE_FILE_NAMES = (PYTORCH_STATE_NAME, FLOWER_STATE_NAME, CUSTOM_STATE_NAME)
 """The files that the agent restores after a failed call. It leaves all others to the trainer."""
 DIGEST_BYTES = hashlib.sha256().digest_size
+_is_state_read_only = False
 
 
 class RestartRequiredError(SecaggError):
@@ -33,6 +34,12 @@ class RestartRequiredError(SecaggError):
             f"{cause}, so this process cannot train correctly; restart the script, or use "
             "`secagg site run`, which replaces the trainer's process after a failed call"
         )
+
+
+def make_state_read_only() -> None:
+    """Discard this process's writes. A task or an evaluator runs beside the state's trainer."""
+    global _is_state_read_only
+    _is_state_read_only = True
 
 
 class StateFile:
@@ -65,7 +72,7 @@ class StateFile:
         self, directory: Path | None, serialize: Callable[[BinaryIO], object]
     ) -> None:
         """Like `write_state`, with one copy of the state in memory."""
-        if directory is not None and is_further_rank():
+        if directory is not None and (_is_state_read_only or is_further_rank()):
             return
         buffer = io.BytesIO()
         buffer.write(bytes(DIGEST_BYTES))

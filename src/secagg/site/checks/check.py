@@ -12,8 +12,8 @@ import re
 import shutil
 import tempfile
 import time
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
@@ -49,8 +49,10 @@ from secagg.site.models.frozen_cache import (
 )
 from secagg.site.models.model_cache import list_model_files
 from secagg.site.network.sockets import create_socket
-from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
+from secagg.site.processes.function_client import FunctionClient
+from secagg.site.processes.trainer_child import TrainerChild
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess
+from secagg.site.processes.trainer_options import Role, TrainerCommand
 from secagg.site.rounds.guard import read_guard_state
 from secagg.site.training import TRAINER_DIRECTORY_NAME, TrainContext, TrainerError
 from secagg.storage.files import TEMPORARY_SUFFIX
@@ -62,6 +64,7 @@ from secagg.transport.proxy import select_proxy
 _LOST_VERSION_REMEDY = "tell the operator; if versions were lost, run `secagg accept-loss`"
 _MIN_FREE_BYTES = 2**20
 _MAX_FROZEN_DOWNLOAD_SECONDS = 300.0
+_FUNCTION_TIMEOUT_SECONDS = 600.0
 _RETRY_SECONDS = 0.25
 _POLL_TIMEOUT_SECONDS = 5.0
 _TRANSIENT_ERROR_PATTERN = re.compile(r"Connection refused|^\S+ is unavailable|HTTP status 5\d\d")
@@ -92,26 +95,30 @@ class _CheckFailedError(Exception):
 @dataclass(frozen=True)
 class SiteCheck:
     directory: ClientDirectory
-    trainer_command: TrainerCommand
+    trainer_command: TrainerCommand | None
     report_finding: Callable[[Finding], None]
     report_progress: Callable[[int, int], None]
     """Called with the received bytes and the size of the model."""
     proxy: str | None = None
     timeout_seconds: float = 15.0
+    function_commands: Sequence[TrainerCommand] = ()
+    """The tasks, and an evaluator of the trainer's job."""
 
     @property
     def _job(self) -> str:
-        return self.trainer_command.job
+        return (self.trainer_command or self.function_commands[0]).job
 
     @property
     def _job_directory(self) -> Path:
         return self.directory.get_job_directory(self._job)
 
     async def run(self) -> None:
+        if self.trainer_command is None:
+            return await self._run_checks(None)
         async with TrainerChild(self.directory, self.trainer_command).start() as trainer:
             await self._run_checks(trainer)
 
-    async def _run_checks(self, trainer: TrainerProcess) -> None:
+    async def _run_checks(self, trainer: TrainerProcess | None) -> None:
         socket_factory = functools.partial(create_socket, socket_factory=None)
         try:
             self._check_credentials()
@@ -132,8 +139,19 @@ class SiteCheck:
                 self.directory.config.authority_key, status.signed_policy, self._job
             )
             with _copy_trainer_directory(self.directory, self._job) as trainer_directory:
+                context = TrainContext(
+                    self.directory.config.name,
+                    head.version,
+                    0.0,
+                    trainer_directory,
+                    policy.trainer_config,
+                )
+                for command in self.function_commands:
+                    await self._check_function(command, model, context)
+                if trainer is None:
+                    return
                 training_seconds = await self._check_training(
-                    trainer, model, head.version, estimate, trainer_directory, policy
+                    trainer, model, context, estimate, policy
                 )
             self.report_finding(evaluate_deadline(estimate, training_seconds))
         except _CheckFailedError as error:
@@ -321,24 +339,39 @@ class SiteCheck:
             upload_rate=upload_rate,
         )
 
+    async def _check_function(
+        self, command: TrainerCommand, model: Model, context: TrainContext
+    ) -> None:
+        """The time includes the import. Only the result's names and shapes are reported."""
+        client, started_at = FunctionClient(self.directory, command), get_monotonic_time()
+        context = replace(context, deadline=time.time() + _FUNCTION_TIMEOUT_SECONDS)
+        prefix = f"{command.task}: " if command.task else ""
+        try:
+            values = await run_until_first_returns(
+                client.run(),
+                client.call_function(context, model if command.role is Role.EVALUATOR else None),
+            )
+        except SecaggError as error:
+            remedy = f"fix the {command.role}; docs/site/evaluation.md states its contract"
+            raise _CheckFailedError(command.role, f"{prefix}{error}", remedy) from None
+        arrays = [f"{item.name}{list(item.shape) or ''}" for item in values.layout]
+        self._report_result(
+            command.role,
+            f"{prefix}{get_monotonic_time() - started_at:.1f} s; {len(values.data):,} bytes for "
+            f"{', '.join(arrays[:8])}{', ...' * (len(arrays) > 8)}",
+        )
+
     async def _check_training(
         self,
         trainer: TrainerProcess,
         model: Model,
-        version: int,
+        context: TrainContext,
         estimate: DeadlineEstimate,
-        trainer_directory: Path,
         policy: Policy,
     ) -> float:
         settings, started_at = estimate.settings, get_monotonic_time()
         budget_seconds = estimate.safe_seconds - estimate.get_transfer_total(is_narrow=False)
-        context = TrainContext(
-            self.directory.config.name,
-            version,
-            time.time() + budget_seconds,
-            trainer_directory,
-            policy.trainer_config,
-        )
+        context = replace(context, deadline=time.time() + budget_seconds)
         client = TrainerClient(trainer, lambda: settings.upload_window_seconds)
         try:
             async with contextlib.aclosing(client):
@@ -361,7 +394,7 @@ class SiteCheck:
         changed_count = sum(magnitude > 0 for magnitude in update.magnitudes)
         self._report_result(
             "training",
-            f"{seconds:.1f} s on version {version}; sample_count={update.sample_count}; "
+            f"{seconds:.1f} s on version {context.version}; sample_count={update.sample_count}; "
             f"{changed_count} of {len(model.tensors)} tensors changed",
             None if changed_count else "return the trained arrays: this update is zero",
         )

@@ -9,6 +9,7 @@ import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 
@@ -19,10 +20,15 @@ from secagg.site.processes.interruption import CallInterrupter
 from secagg.site.processes.lifetime import STOP_TIMEOUT_SECONDS, describe_exit, get_python_command
 from secagg.site.processes.ranks import BUSY_RANKS_ATTRIBUTE
 from secagg.site.processes.trainer_host import serve_calls
+from secagg.site.processes.trainer_options import TrainerCommand
 from secagg.site.training import Trainer
 
 _busy_rank_ids: dict[Path, list[int]] = {}
 """By site directory: the ranks that its last agent left in a call."""
+
+
+def _refuse_call(*_: object) -> NoReturn:
+    raise SecaggError("this site has no trainer")
 
 
 class AgentChild:
@@ -31,20 +37,22 @@ class AgentChild:
     def __init__(
         self,
         site_directory: Path,
-        trainer: Trainer,
+        trainer: Trainer | None,
         proxy: str | None,
         until_version: int | None,
         job: str,
+        function_commands: list[TrainerCommand],
     ) -> None:
         self.outcome: Future[None] = Future()
         self.outcome.set_running_or_notify_cancel()
-        self._trainer = trainer
+        self._trainer = _refuse_call if trainer is None else trainer
         self._interrupter = CallInterrupter()
         self._channel, self._child_socket = Channel.create_pair()
         self._process: subprocess.Popen[bytes] | None = None
         self._options = AgentOptions(
             site_directory=str(site_directory),
-            job=job,
+            job=None if trainer is None else job,
+            function_commands=function_commands,
             proxy=proxy,
             until_version=until_version,
             trainer_process_id=os.getpid(),

@@ -5,14 +5,17 @@ import contextlib
 import signal
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
+from secagg.concurrency import run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.core_dumps import disable_core_dumps
 from secagg.protocol.messages import SiteMessage, Withdrawal, WithdrawalReason
 from secagg.site.agent import SiteAgent
 from secagg.site.job_agent import SiteJob
 from secagg.site.processes.allocator import configure_allocator
-from secagg.site.processes.trainer_child import TrainerChild, TrainerCommand
+from secagg.site.processes.function_client import SiteFunctions
+from secagg.site.processes.trainer_child import TrainerChild
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess, get_call_timeout
+from secagg.site.processes.trainer_options import Role, TrainerCommand
 from secagg.site.rounds.round_log import RoundLog
 from secagg.site.trainers.state_generations import StateGenerations
 from secagg.transport.event_loop import run_event_loop
@@ -45,9 +48,11 @@ async def run_agent(
     trainers: Mapping[str, TrainerProcess],
     proxy: str | None,
     until_version: int | None,
+    function_commands: Sequence[TrainerCommand] = (),
 ) -> None:
-    """`trainers` are by job."""
+    """`trainers` are by job. `function_commands` start the tasks and the evaluators."""
     configure_allocator()
+    functions = SiteFunctions(directory, function_commands)
     async with contextlib.AsyncExitStack() as stack:
         first, *others = (_create_job(directory, *item, stack) for item in trainers.items())
         agent = SiteAgent(
@@ -55,7 +60,7 @@ async def run_agent(
         )
         for job in others:
             agent.add_job(job)
-        await agent.run(until_version)
+        await run_until_first_returns(agent.run(until_version), functions.run())
 
 
 def run_with_trainer_children(
@@ -73,8 +78,9 @@ def run_with_trainer_children(
                     TrainerChild(directory, command).start()
                 )
                 for command in commands
+                if command.role is Role.TRAINER
             }
-            await run_agent(directory, trainers, proxy, until_version)
+            await run_agent(directory, trainers, proxy, until_version, commands)
 
     disable_core_dumps()
     run_until_sigterm(run_site)

@@ -75,9 +75,10 @@ async def _run_until_shutdown(options: AgentOptions) -> None:
         ranks.serve_ranks(options.trainer_process_id),
         run_agent(
             directory,
-            {options.job: TrainerProcess(trainer.exchange)},
+            {options.job: TrainerProcess(trainer.exchange)} if options.job else {},
             options.proxy,
             options.until_version,
+            options.function_commands,
         ),
     )
 

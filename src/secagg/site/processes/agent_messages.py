@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from secagg.errors import ConfigurationError, SecaggError
+from secagg.site.processes.trainer_options import TrainerCommand
 from secagg.transport.errors import ErrorCode, RequestError
 
 
@@ -13,7 +14,9 @@ class AgentOptions(msgspec.Struct, kw_only=True):
     """On standard input, because other users could read a proxy's password in the arguments."""
 
     site_directory: str
-    job: str
+    job: str | None
+    """None if the site has no trainer."""
+    function_commands: list[TrainerCommand]
     proxy: str | None
     until_version: int | None
     trainer_process_id: int

@@ -18,6 +18,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from secagg.protocol.task_values import Layout
 from secagg.protocol.wire import BytesLike
 from secagg.site.processes.shared_memory import create_file, map_file, overwrite_and_seal
 from secagg.site.training import TrainContext
@@ -43,6 +44,13 @@ class Returned(msgspec.Struct, tag=True):
     metrics: dict[str, float]
 
 
+class Values(msgspec.Struct, tag=True):
+    """The result of a task or an evaluator, as `task_values` encodes it."""
+
+    layout: Layout
+    data: bytes
+
+
 class Failed(msgspec.Struct, tag=True):
     """The import or the call failed."""
 
@@ -50,7 +58,7 @@ class Failed(msgspec.Struct, tag=True):
     traceback: str = ""
 
 
-Message = Ready | Call | Returned | Failed
+Message = Ready | Call | Returned | Values | Failed
 
 _encoder = msgspec.msgpack.Encoder(enc_hook=os.fsencode)
 _decoder = msgspec.msgpack.Decoder(Message, dec_hook=lambda _, data: Path(os.fsdecode(data)))
@@ -85,11 +93,14 @@ class Channel:
         self._send_descriptors([descriptor])
 
     def answer_call(
-        self, message: Returned | Failed, offset: int = 0, buffers: Sequence[BytesLike] = ()
+        self,
+        message: Returned | Values | Failed,
+        offset: int = 0,
+        buffers: Sequence[BytesLike] = (),
     ) -> None:
         """`buffers` replace the base version's bytes from `offset` on."""
         with self._receive_descriptors() as descriptors:
-            if isinstance(message, Failed):
+            if not isinstance(message, Returned):
                 self.send(message)
             elif descriptors and overwrite_and_seal(descriptors[0], offset, buffers):
                 self.send(message, *descriptors)

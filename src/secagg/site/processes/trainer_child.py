@@ -1,4 +1,4 @@
-"""The trainer as a child of the agent, which replaces it after every failed call.
+"""A trainer, a task or an evaluator as a child of the agent, replaced after every failed call.
 
 The replacement starts at once, so that its import overlaps the rest of the round. An import is no
 part of a call: it has its own timeout, and continues when a round ends without it.
@@ -9,8 +9,7 @@ import contextlib
 import logging
 import os
 import signal
-from collections.abc import AsyncIterator, Coroutine, Sequence
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Coroutine
 from typing import Any, TypeVar
 
 import msgspec
@@ -19,7 +18,6 @@ import psutil
 from secagg.concurrency import get_monotonic_time
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError
-from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.messages import WithdrawalReason
 from secagg.site.processes.channel import Call, Channel, Failed, Packet, Returned
 from secagg.site.processes.lifetime import (
@@ -30,7 +28,12 @@ from secagg.site.processes.lifetime import (
 )
 from secagg.site.processes.ranks import RankServer
 from secagg.site.processes.trainer_client import MAX_TIMEOUT_FACTOR, TrainerProcess
-from secagg.site.processes.trainer_options import OPTIONS_VARIABLE, TrainerOptions
+from secagg.site.processes.trainer_options import (
+    OPTIONS_VARIABLE,
+    Role,
+    TrainerCommand,
+    TrainerOptions,
+)
 from secagg.site.training import TRAINER_DIRECTORY_NAME, TrainerError
 from secagg.storage.files import delete_temporary_files
 
@@ -41,23 +44,13 @@ _STANDBY_MEMORY_FACTOR = 4
 """A standby starts only if the available memory holds this many imported processes."""
 
 
-@dataclass(frozen=True)
-class TrainerCommand:
-    reference: str
-    """MODULE:FUNCTION, imported from the working directory."""
-    arguments: Sequence[str] = ()
-    """The trainer's `sys.argv[1:]`."""
-    stdout: int | None = None
-    """A descriptor; the default is the agent's."""
-    job: str = DEFAULT_JOB
-
-
 class _Process:
     """One process, which leads a session, so that its workers and ranks end with it."""
 
     def __init__(
-        self, process: asyncio.subprocess.Process, channel: Channel, ranks: RankServer
+        self, process: asyncio.subprocess.Process, channel: Channel, ranks: RankServer, role: Role
     ) -> None:
+        self._role = role
         self._process, self.channel = process, channel
         self.ranks = ranks
         self.is_busy = True
@@ -78,7 +71,7 @@ class _Process:
 
     async def receive(self) -> Packet:
         if (packet := await self.channel.receive_async()) is None:
-            description = f"the trainer's process {describe_exit(await self.stop())}"
+            description = f"the {self._role}'s process {describe_exit(await self.stop())}"
             raise TrainerError(WithdrawalReason.TRAINER_CRASHED, description)
         return packet
 
@@ -129,6 +122,7 @@ class TrainerChild:
     def __init__(self, directory: ClientDirectory, command: TrainerCommand) -> None:
         self._directory = directory
         self._command = command
+        self._role = command.role
         self._process: _Process | None = None
         """The process that gets the next call. None during a replacement, or if that failed."""
         self._replacement: asyncio.Task[None] | None = None
@@ -181,7 +175,8 @@ class TrainerChild:
             return
         process, self._process = self._process, None
         if process is not None and self._replacement_count and not process.has_returned_result:
-            self._needs_standby = self._import_seconds > timeout_seconds / 2
+            is_slow = self._import_seconds > timeout_seconds / 2
+            self._needs_standby = is_slow and self._role is Role.TRAINER
         self._replacement_count += 1
         timeout_seconds = max(timeout_seconds, 2 * self._import_seconds)
         self._import_overdue_at = get_monotonic_time() + STOP_TIMEOUT_SECONDS + timeout_seconds
@@ -198,7 +193,7 @@ class TrainerChild:
         seconds_left = max(0.0, self._import_overdue_at - get_monotonic_time())
         await asyncio.wait([replacement], timeout=seconds_left)
         if not replacement.done():
-            description = "the trainer's import in its new process has not returned"
+            description = f"the {self._role}'s import in its new process has not returned"
             raise TrainerError(WithdrawalReason.TRAINING_TIMED_OUT, description)
         replacement.result()
         return True
@@ -226,7 +221,7 @@ class TrainerChild:
         def release_task(task: asyncio.Task[ResultT]) -> None:
             self._tasks.discard(task)
             if not task.cancelled() and (error := task.exception()):
-                logger.error("cannot start a new process for the trainer: %s", error)
+                logger.error("cannot start a new process for the %s: %s", self._role, error)
 
         self._tasks.add(task := asyncio.create_task(coroutine))
         task.add_done_callback(release_task)
@@ -234,7 +229,7 @@ class TrainerChild:
 
     async def _replace_process(self, process: _Process | None, timeout_seconds: float) -> None:
         try:
-            logger.warning("starting a new process for the trainer")
+            logger.warning("starting a new process for the %s", self._role)
             if process is not None:
                 if process.ranks.has_busy_rank:
                     logger.warning("a further rank has not returned from its call, and is stopped")
@@ -243,8 +238,9 @@ class TrainerChild:
                 self._standby = None
                 self._process = await standby
                 return
-            job_directory = self._directory.get_job_directory(self._command.job)
-            delete_temporary_files(job_directory / TRAINER_DIRECTORY_NAME)
+            if self._role is Role.TRAINER:  # Otherwise the trainer may be writing such a file.
+                job_directory = self._directory.get_job_directory(self._command.job)
+                delete_temporary_files(job_directory / TRAINER_DIRECTORY_NAME)
             required_memory = _STANDBY_MEMORY_FACTOR * self._import_memory
             if self._needs_standby and psutil.virtual_memory().available > required_memory:
                 logger.warning("starting a standby too, because the trainer's import is slow")
@@ -273,7 +269,9 @@ class TrainerChild:
                 process.send_signal(STACK_DUMP_SIGNAL)
                 factor = min(2 * self._import_timeout_factor, MAX_TIMEOUT_FACTOR)
                 self._import_timeout_factor = factor
-                description = f"the trainer's import has not returned after {timeout_seconds:.0f} s"
+                description = (
+                    f"the {self._role}'s import has not returned after {timeout_seconds:.0f} s"
+                )
                 raise TrainerError(WithdrawalReason.TRAINING_TIMED_OUT, description) from None
             process.is_busy = False
             if isinstance(message, Failed):
@@ -290,20 +288,23 @@ class TrainerChild:
         channel, child_socket = Channel.create_pair()
         options = TrainerOptions(
             reference=self._command.reference,
-            import_directory=os.getcwd(),
+            role=self._role,
+            import_directory=self._command.import_directory or os.getcwd(),
             site_id=self._directory.config.name,
             site_directory=str(self._directory.path),
             agent_process_id=os.getpid(),
             channel_descriptor=child_socket.fileno(),
             lifetime_descriptor=self._lifetime_descriptor,
         )
+        variables = os.environ | self._command.environment
+        environment = {name: value for name, value in variables.items() if value is not None}
         with child_socket:
             process = await asyncio.create_subprocess_exec(
                 *get_python_command("secagg.site.processes.trainer_main"),
                 *self._command.arguments,
-                env=os.environ | {OPTIONS_VARIABLE: msgspec.json.encode(options).decode()},
+                env=environment | {OPTIONS_VARIABLE: msgspec.json.encode(options).decode()},
                 stdout=self._command.stdout,
                 pass_fds=[child_socket.fileno(), self._lifetime_descriptor],
                 start_new_session=True,
             )
-        return _Process(process, channel, RankServer(self._directory.path))
+        return _Process(process, channel, RankServer(self._directory.path), self._role)

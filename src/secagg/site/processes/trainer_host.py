@@ -70,7 +70,7 @@ def _serve_call(
         if isinstance(error, InvalidResultError | RestartRequiredError):
             channel.answer_call(create_failure(str(error)))
         else:
-            description = f"trainer raised {_describe_exception(error)}"
+            description = f"trainer raised {describe_exception(error)}"
             traceback_text = "".join(traceback.format_exception(error))
             channel.answer_call(create_failure(description, traceback_text))
         if isinstance(error, RestartRequiredError):
@@ -99,7 +99,7 @@ def require_finite_model(model: Mapping[str, NDArray[Any]]) -> None:
             raise InvalidResultError(f"tensor {name!r} holds NaN or infinity")
 
 
-def _describe_exception(error: BaseException) -> str:
+def describe_exception(error: BaseException) -> str:
     frame = traceback.extract_tb(error.__traceback__)[-1]
     return f"{type(error).__name__} at {frame.filename}:{frame.lineno}: {format_message(error)}"
 
