@@ -1,12 +1,12 @@
 """Verification of certificates and of the version chain."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
 from secagg.errors import ProtocolError
-from secagg.protocol.descriptor import Descriptor, RunContext
+from secagg.protocol.descriptor import Descriptor, RunContext, SampleContext
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
 from secagg.protocol.membership import Policy, Roster, verify_policy
@@ -18,6 +18,7 @@ from secagg.protocol.wire import (
     decode,
     encode,
     list_positions,
+    pack_positions,
     unpack_flags,
     unpack_index_array,
 )
@@ -26,7 +27,7 @@ SignatureVerifier = Callable[..., None]
 """Has the signature of `verify_signature`; a process with many sites passes a caching one."""
 
 
-def validate_statement(context: RunContext, statement: Statement) -> None:
+def validate_statement(context: SampleContext, statement: Statement) -> None:
     if statement.descriptor_digest != context.digest:
         raise ProtocolError("statement names another descriptor")
     survivors = context.unpack(statement.survivors)
@@ -36,7 +37,7 @@ def validate_statement(context: RunContext, statement: Statement) -> None:
         raise ProtocolError(f"cannot accept survivor set: {validation_error}")
 
 
-def validate_sum_statement(context: RunContext, statement: SumStatement) -> None:
+def validate_sum_statement(context: SampleContext, statement: SumStatement) -> None:
     if statement.descriptor_digest != context.digest:
         raise ProtocolError(f"{statement.kind} statement names another descriptor")
     if validation_error := context.find_survivor_error(context.unpack(statement.reporters)):
@@ -49,8 +50,17 @@ def get_signature_purpose(statement: Statement | SumStatement) -> Purpose:
     return "sum" if isinstance(statement, SumStatement) else "statement"
 
 
+def create_certificate(context: SampleContext, signatures: Mapping[int, bytes]) -> Certificate:
+    """`signatures` are by member index."""
+    signers = sorted(signatures)[: context.parameters.threshold]
+    return Certificate(
+        pack_positions(signers, len(context.committee)),
+        b"".join(signatures[signer] for signer in signers),
+    )
+
+
 def verify_certificate(
-    context: RunContext,
+    context: SampleContext,
     statement: Statement | SumStatement,
     certificate: Certificate,
     verify: SignatureVerifier = verify_signature,

@@ -49,25 +49,21 @@ def get_sequence_number(attempt: int) -> int:
     return 2 * attempt + 1
 
 
-class RunContext:
-    """A validated descriptor. `policy` and `roster` must be the documents that it names."""
+class SampleContext:
+    """The sites of one run of a round or a task, with their ring and their committee."""
 
-    def __init__(self, encoded_descriptor: bytes, policy: Policy, roster: Roster) -> None:
-        self.descriptor = decode(encoded_descriptor, Descriptor)
-        self.digest = compute_digest(encoded_descriptor)
+    def __init__(
+        self, digest: bytes, attempt: int, sample: list[int], policy: Policy, roster: Roster
+    ) -> None:
+        """Every key and every signature of the run is bound to `digest`."""
+        self.digest = digest
+        self.attempt = attempt
         self.policy, self.roster = policy, roster
-        self.sample = unpack_indexes(self.descriptor.sample)
-        if not self.descriptor.federation_id == policy.federation_id == roster.federation_id:
-            raise ProtocolError("descriptor, policy and roster belong to different federations")
-        if (
-            self.descriptor.base_version == 0
-            and self.descriptor.base_digest != policy.genesis_digest
-        ):
-            raise ProtocolError("version 0 is not the initial model that the authority signed")
-        self.sites = _validate_sample(self.sample, policy, roster)
-        self.position_by_index = {index: position for position, index in enumerate(self.sample)}
+        self.sample = sample
+        self.sites = _validate_sample(sample, policy, roster)
+        self.position_by_index = {index: position for position, index in enumerate(sample)}
         self.parameters = policy.parameters
-        self.topology = Topology(self.digest, self.parameters)
+        self.topology = Topology(digest, self.parameters)
         self.committee: list[int] = self.topology.committee.tolist()
 
     @property
@@ -112,6 +108,21 @@ class RunContext:
         contacts[self.topology.get_neighbors(position)] = True
         contacts[self.topology.committee] = True
         return contacts
+
+
+class RunContext(SampleContext):
+    """A validated descriptor. `policy` and `roster` must be the documents that it names."""
+
+    def __init__(self, encoded_descriptor: bytes, policy: Policy, roster: Roster) -> None:
+        self.descriptor = descriptor = decode(encoded_descriptor, Descriptor)
+        if not descriptor.federation_id == policy.federation_id == roster.federation_id:
+            raise ProtocolError("descriptor, policy and roster belong to different federations")
+        if descriptor.base_version == 0 and descriptor.base_digest != policy.genesis_digest:
+            raise ProtocolError("version 0 is not the initial model that the authority signed")
+        digest = compute_digest(encoded_descriptor)
+        super().__init__(
+            digest, descriptor.attempt, unpack_indexes(descriptor.sample), policy, roster
+        )
 
 
 def _validate_sample(sample: list[int], policy: Policy, roster: Roster) -> list[RosterEntry]:

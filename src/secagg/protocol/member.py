@@ -13,7 +13,7 @@ from secagg.protocol.chain import (
     validate_sum_statement,
     verify_certificate,
 )
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.descriptor import SampleContext
 from secagg.protocol.manifest import Statement
 from secagg.protocol.messages import (
     Confirmation,
@@ -44,7 +44,7 @@ class CommitteeMember:
 
     def __init__(
         self,
-        context: RunContext,
+        context: SampleContext,
         position: int,
         identity_key: Ed25519PrivateKey,
         keys: KeyRing,
@@ -137,7 +137,7 @@ class CommitteeMember:
         elif statement != accepted:
             raise ProtocolError(
                 f"{statement.kind} statement differs from the one accepted for attempt "
-                f"{self._context.descriptor.attempt}"
+                f"{self._context.attempt}"
             )
 
     def _accept_statement(self, statement: Statement) -> None:
@@ -153,6 +153,5 @@ class CommitteeMember:
             self.accepted_statement = statement
         elif statement != self.accepted_statement:
             raise ProtocolError(
-                f"statement differs from the one accepted for attempt "
-                f"{self._context.descriptor.attempt}"
+                f"statement differs from the one accepted for attempt {self._context.attempt}"
             )

@@ -32,6 +32,10 @@ class Roster(Document, frozen=True, omit_defaults=True):
     sites: tuple[RosterEntry, ...]
     replaced_keys: tuple[bytes, ...] = ()
     """The earlier identity keys of the sites. They count as revoked."""
+    groups: tuple[tuple[Count, ...], ...] = ()
+    """The fixed groups of tasks, each as ascending indexes; see `tasks/groups.py`."""
+    regrouping_serial: Count = 0
+    """The serial of the latest roster that changed an existing group."""
 
     @cached_property
     def revoked_keys(self) -> frozenset[bytes]:
@@ -80,6 +84,10 @@ class Policy(Document, frozen=True):
     server_learning_rate: float = 1.0
     server_momentum: float = 0.0
     """With these defaults a version is the plain average; see `vector/server_step.py`."""
+    evaluate_every: int | None = None
+    """Authorizes one evaluation of each version that is a multiple of this."""
+    evaluation_accepts_disclosure: bool = False
+    """Whether those evaluations count every site, instead of only complete fixed groups."""
 
     @property
     def has_server_step(self) -> bool:

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from secagg.errors import ProtocolError
 from secagg.protocol.chain import SignatureVerifier
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.descriptor import RunContext, SampleContext
 from secagg.protocol.member import CommitteeMember
 from secagg.protocol.messages import (
     KeysAnswer,
@@ -68,10 +68,12 @@ class _ReportedUpdate:
     update: Update
 
 
-class Participant:
+class MaskingSite:
+    """What rounds and tasks share: the site's keys, its mask key shares and its mask seeds."""
+
     def __init__(
         self,
-        context: RunContext,
+        context: SampleContext,
         position: int,
         identity_key: Ed25519PrivateKey,
         verify: SignatureVerifier = verify_signature,
@@ -89,13 +91,8 @@ class Participant:
         self._contact_keys: dict[int, PublicKeys] = {}
         self._member_secrets: dict[int, bytes] = {}
         """By position: the secrets shared with the members whose keys are in `_contact_keys`."""
-        self._report_request: ReportRequest | None = None
         self._pairwise_seeds: dict[int, MaskSeeds] = {}
         """By the position of each participating neighbor."""
-        self._reported: _ReportedUpdate | None = None
-        self._limits_request: LimitsRequest | None = None
-        self._upload_request: UploadRequest | None = None
-        self._has_upload = False
 
     def get_member(self) -> CommitteeMember:
         if self._member is None:
@@ -140,21 +137,17 @@ class Participant:
         self._shares = (request, SharesAnswer(context.digest, bundle, links))
         return self._shares[1]
 
-    def accept_report_request(self, request: ReportRequest) -> None:
-        """Derive the pairwise seeds while the site trains, so that the upload need not wait."""
-        if self._report_request is not None:
-            if request != self._report_request:
-                raise ProtocolError("report request differs from the accepted one")
-            return
+    def _derive_pairwise_seeds(self, bitmap: bytes) -> None:
+        """`bitmap` is the participant list."""
         context = self.context
         if self._shares is None:
-            raise ProtocolError("cannot report: this site has not shared its mask key")
-        participants = self._validate_site_set(request.participants, "participant list")
+            raise ProtocolError("cannot mask: this site has not shared its mask key")
+        participants = self._validate_site_set(bitmap, "participant list")
         neighbors = context.topology.get_neighbors(self.position)
         neighbor_positions: list[int] = neighbors[participants[neighbors]].tolist()
         if missing := [index for index in neighbor_positions if index not in self._contact_keys]:
             raise ProtocolError(
-                "cannot report: no signed key for participating neighbors "
+                "cannot mask: no signed key for participating neighbors "
                 f"site_ids={[context.sites[index].site_id for index in missing]}"
             )
         self._pairwise_seeds = {
@@ -166,6 +159,46 @@ class Participant:
             )
             for index in neighbor_positions
         }
+
+    def _derive_mask_seeds(self, bound_set: Flags, secret: bytes) -> MaskSeeds:
+        self_seed = derive_self_seed(secret, self.context.digest, self.position)
+        pairwise = (seeds for index, seeds in self._pairwise_seeds.items() if bound_set[index])
+        return join_seeds([*pairwise, MaskSeeds(self_seed)])
+
+    def _validate_site_set(self, bitmap: bytes, description: str) -> Flags:
+        """Masks with the neighbors in an admissible set cannot all be known to colluders."""
+        flags = self.context.unpack(bitmap)
+        if not flags[self.position]:
+            raise ProtocolError(f"this site is not in the {description}")
+        if validation_error := self.context.find_survivor_error(flags):
+            raise ProtocolError(f"cannot accept the {description}: {validation_error}")
+        return flags
+
+
+class Participant(MaskingSite):
+    context: RunContext
+
+    def __init__(
+        self,
+        context: RunContext,
+        position: int,
+        identity_key: Ed25519PrivateKey,
+        verify: SignatureVerifier = verify_signature,
+    ) -> None:
+        super().__init__(context, position, identity_key, verify)
+        self._report_request: ReportRequest | None = None
+        self._reported: _ReportedUpdate | None = None
+        self._limits_request: LimitsRequest | None = None
+        self._upload_request: UploadRequest | None = None
+        self._has_upload = False
+
+    def accept_report_request(self, request: ReportRequest) -> None:
+        """Derive the pairwise seeds while the site trains, so that the upload need not wait."""
+        if self._report_request is not None:
+            if request != self._report_request:
+                raise ProtocolError("report request differs from the accepted one")
+            return
+        self._derive_pairwise_seeds(request.participants)
         self._report_request = request
 
     def create_report(self, base_model: Model, update: Update) -> ReportAnswer:
@@ -248,21 +281,7 @@ class Participant:
             private_seed=os.urandom(SECRET_BYTES),
         )
 
-    def _derive_mask_seeds(self, bound_set: Flags, secret: bytes) -> MaskSeeds:
-        self_seed = derive_self_seed(secret, self.context.digest, self.position)
-        pairwise = (seeds for index, seeds in self._pairwise_seeds.items() if bound_set[index])
-        return join_seeds([*pairwise, MaskSeeds(self_seed)])
-
     def _validate_limits(self, reported: _ReportedUpdate) -> None:
         if self._limits_request is not None:
             limits, policy = self._limits_request.limits, self.context.policy
             validate_sizes(reported.base_model.tensors, reported.update, limits, policy)
-
-    def _validate_site_set(self, bitmap: bytes, description: str) -> Flags:
-        """Masks with the neighbors in an admissible set cannot all be known to colluders."""
-        flags = self.context.unpack(bitmap)
-        if not flags[self.position]:
-            raise ProtocolError(f"this site is not in the {description}")
-        if validation_error := self.context.find_survivor_error(flags):
-            raise ProtocolError(f"cannot accept the {description}: {validation_error}")
-        return flags

@@ -22,6 +22,7 @@ Purpose = Literal[
     "renewal",
     "renewals",
     "waiver",
+    "task",
 ]
 
 

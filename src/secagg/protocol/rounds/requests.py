@@ -1,9 +1,5 @@
 """What a node asks of a site in each phase, and which answers it passes to the leader."""
 
-import os
-
-import numpy as np
-
 from secagg.errors import ProtocolError
 from secagg.protocol.chain import get_signature_purpose
 from secagg.protocol.messages import (
@@ -22,7 +18,6 @@ from secagg.protocol.messages import (
     RevealAnswer,
     RevealRequest,
     SharesAnswer,
-    SharesRequest,
     SumAnswer,
     SumConfirmation,
     SumConfirmRequest,
@@ -33,11 +28,15 @@ from secagg.protocol.messages import (
 )
 from secagg.protocol.rounds.state import SUM_CONFIRM_PHASES, SUM_REVEAL_PHASES, Phase
 from secagg.protocol.rounds.view import RunView
-from secagg.protocol.sharing.group_key import get_links_size
-from secagg.protocol.sharing.keys import KEY_BYTES, SIGNED_KEYS_BYTES, PrivateKey
+from secagg.protocol.sharing.key_table import (
+    create_shares_request,
+    select_signed_keys,
+    validate_keys_answer,
+    validate_shares_answer,
+    validate_size,
+)
 from secagg.protocol.sharing.reports import verify_report_bundle
 from secagg.protocol.sharing.shamir import SHARE_BYTES
-from secagg.protocol.sharing.shares import COMMITMENT_BYTES, get_bundle_size
 from secagg.protocol.signatures import verify_signature
 from secagg.protocol.wire import pack_flags
 
@@ -82,15 +81,13 @@ def build_requests(
         return [request]
     if not view.key_holders[position]:
         return []
-    rows = np.frombuffer(view.key_table, dtype=np.uint8).reshape(-1, SIGNED_KEYS_BYTES)
     if run.phase is Phase.SHARES:
-        contacts = context.get_contacts(position) & view.key_holders
-        return [SharesRequest(run.digest, pack_flags(contacts), rows[contacts].tobytes())]
+        return [create_shares_request(context, view.key_table, view.key_holders, position)]
 
     requests = _build_participant_requests(view, position)
     if (member_index := context.topology.get_member_index(position)) is not None:
         if not has_member_keys:
-            signed_keys = rows[view.participants].tobytes()
+            signed_keys = select_signed_keys(view.key_table, view.participants)
             requests.append(MemberKeys(run.digest, view.participant_bitmap, signed_keys))
         requests += _build_member_requests(view, member_index)
     return requests
@@ -150,20 +147,11 @@ def accept_answer(view: RunView, position: int, answer: Answer) -> bool:
         return False
     site = context.sites[position]
     if isinstance(answer, KeysAnswer):
-        payload = run.digest + answer.mask_key + answer.share_key
-        verify_signature(site.identity_key, "keys", payload, answer.signature, signer=site.site_id)
-        # One low-order key would make every contact of this site refuse the run.
-        probe_key = PrivateKey(os.urandom(KEY_BYTES))
-        probe_key.exchange(answer.mask_key)
-        probe_key.exchange(answer.share_key)
+        validate_keys_answer(context, position, answer)
     elif not view.key_holders[position]:
         raise ProtocolError(f"site {site.site_id} answered {run.phase} without posting keys")
     elif isinstance(answer, SharesAnswer):
-        _validate_size("bundle", answer.bundle, get_bundle_size(len(context.committee)))
-        _validate_size("group_key_links", answer.group_key_links, get_links_size(context, position))
-        start = position * SIGNED_KEYS_BYTES
-        if answer.bundle[:COMMITMENT_BYTES] != view.key_table[start : start + KEY_BYTES]:
-            raise ProtocolError(f"bundle of site {site.site_id} does not commit to its mask key")
+        validate_shares_answer(context, view.key_table, position, answer)
     elif isinstance(answer, ReportAnswer):
         verify_report_bundle(view.report_layout, run.digest, position, answer.bundle)
     elif not isinstance(answer, LimitsAnswer):
@@ -177,7 +165,7 @@ def _validate_member_answer(view: RunView, position: int, answer: PhaseAnswer) -
         raise ProtocolError(f"site {site.site_id} is not a committee member")
     match answer:
         case SumAnswer():
-            _validate_size("share", answer.share, view.report_layout.get_share_bytes(answer.kind))
+            validate_size("share", answer.share, view.report_layout.get_share_bytes(answer.kind))
         case SumRefusal():
             senders = context.unpack(answer.senders)
             if not senders.any() or (senders & ~context.unpack(view.sum_statement.reporters)).any():
@@ -185,15 +173,10 @@ def _validate_member_answer(view: RunView, position: int, answer: PhaseAnswer) -
                     f"refusal of site {site.site_id} must name senders of the {answer.kind} sum"
                 )
         case RevealAnswer():
-            _validate_size("shares", answer.shares, int(view.masking_sites.sum()) * SHARE_BYTES)
+            validate_size("shares", answer.shares, int(view.masking_sites.sum()) * SHARE_BYTES)
         case Confirmation() | SumConfirmation():
             statement = view.state.statement or view.sum_statement
             purpose = get_signature_purpose(statement)
             verify_signature(
                 site.identity_key, purpose, statement.payload, answer.signature, signer=site.site_id
             )
-
-
-def _validate_size(name: str, data: bytes, expected_size: int) -> None:
-    if len(data) != expected_size:
-        raise ProtocolError(f"{name} has {len(data)} bytes, expected {expected_size}")

@@ -13,8 +13,9 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from secagg.errors import ProtocolError, SecaggError
+from secagg.protocol.chain import create_certificate
 from secagg.protocol.descriptor import Descriptor
-from secagg.protocol.manifest import Certificate, Evidence, Manifest, Statement
+from secagg.protocol.manifest import Evidence, Manifest, Statement
 from secagg.protocol.messages import KeysAnswer, SharesAnswer
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
 from secagg.protocol.rounds.floor_margin import update_floor_margin
@@ -38,7 +39,7 @@ from secagg.protocol.rounds.state import (
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.group_key import combine_links
-from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
+from secagg.protocol.sharing.key_table import encode_key_table
 from secagg.protocol.sharing.reports import SumKind, SumStatement, encode_report_table
 from secagg.protocol.sharing.shares import encode_share_table
 from secagg.protocol.vector.decoding import DecodedVersion
@@ -185,10 +186,7 @@ def close_keys(
     exclusions: Exclusions,
     now: float,
 ) -> Proposal:
-    rows = [bytes(SIGNED_KEYS_BYTES)] * view.context.size
-    for position, answer in answers.items():
-        rows[position] = answer.mask_key + answer.share_key + answer.signature
-    table = b"".join(rows)
+    table = encode_key_table(view.context, answers)
     blob = create_blob_ref(view.attempt.number, table)
     key_holders = pack_positions(answers, view.context.size)
     state = _enter_phase(
@@ -302,20 +300,11 @@ def close_reports(
     return Proposal(state, blobs)
 
 
-def _create_certificate(view: RunView, signatures: Mapping[int, bytes]) -> Certificate:
-    """`signatures` are by member index."""
-    signers = sorted(signatures)[: view.context.parameters.threshold]
-    return Certificate(
-        pack_positions(signers, len(view.context.committee)),
-        b"".join(signatures[signer] for signer in signers),
-    )
-
-
 def certify_sum(
     state: ClusterState, view: RunView, signatures: Mapping[int, bytes], now: float
 ) -> Proposal:
     phase = SUM_REVEAL_PHASES[view.sum_statement.kind]
-    certificate = _create_certificate(view, signatures)
+    certificate = create_certificate(view.context, signatures)
     return Proposal(_enter_phase(state, view, phase, now, sum_certificate=certificate))
 
 
@@ -412,7 +401,7 @@ def freeze_survivors(
 def certify_survivors(
     state: ClusterState, view: RunView, signatures: Mapping[int, bytes], now: float
 ) -> Proposal:
-    certificate = _create_certificate(view, signatures)
+    certificate = create_certificate(view.context, signatures)
     return Proposal(_enter_phase(state, view, Phase.REVEAL, now, certificate=certificate))
 
 

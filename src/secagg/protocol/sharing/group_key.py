@@ -12,7 +12,7 @@ from collections.abc import Callable, Mapping
 from blake3 import blake3
 
 from secagg.errors import ProtocolError
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.descriptor import SampleContext
 from secagg.protocol.sharing.keys import derive_key
 from secagg.protocol.wire import BytesLike
 
@@ -29,7 +29,7 @@ def _compute_key_digest(key: bytes) -> bytes:
     return blake3(b"secagg/1/group-key\0" + key).digest(GROUP_KEY_BYTES)
 
 
-def _list_linked_positions(context: RunContext, position: int) -> list[int]:
+def _list_linked_positions(context: SampleContext, position: int) -> list[int]:
     return context.topology.list_nearest_neighbors(position, _MAX_LINK_DISTANCE)
 
 
@@ -37,12 +37,15 @@ def get_key_row(rows: BytesLike, index: int) -> bytes:
     return bytes(rows[index * GROUP_KEY_BYTES : (index + 1) * GROUP_KEY_BYTES])
 
 
-def get_links_size(context: RunContext, position: int) -> int:
+def get_links_size(context: SampleContext, position: int) -> int:
     return GROUP_KEY_BYTES * (1 + len(_list_linked_positions(context, position)))
 
 
 def create_links(
-    context: RunContext, position: int, private_key: bytes, exchange: Callable[[int], bytes | None]
+    context: SampleContext,
+    position: int,
+    private_key: bytes,
+    exchange: Callable[[int], bytes | None],
 ) -> bytes:
     """Return the digest of `private_key`, then the links.
 
@@ -58,7 +61,7 @@ def create_links(
     return b"".join(rows)
 
 
-def combine_links(context: RunContext, links: Mapping[int, bytes]) -> tuple[bytes, bytes]:
+def combine_links(context: SampleContext, links: Mapping[int, bytes]) -> tuple[bytes, bytes]:
     """Return the group key's digest, and the concatenated offsets of all positions.
 
     `links` holds each participant's result of `create_links`, by position.

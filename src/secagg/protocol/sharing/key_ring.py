@@ -4,7 +4,7 @@ import os
 from typing import NamedTuple
 
 from secagg.protocol.chain import SignatureVerifier
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.descriptor import SampleContext
 from secagg.protocol.sharing.keys import KEY_BYTES, SIGNED_KEYS_BYTES, PrivateKey, split_rows
 
 
@@ -16,7 +16,7 @@ class PublicKeys(NamedTuple):
 class KeyRing:
     """The private keys exist only in this object, so a restarted site cannot continue a run."""
 
-    def __init__(self, context: RunContext, verify: SignatureVerifier) -> None:
+    def __init__(self, context: SampleContext, verify: SignatureVerifier) -> None:
         self.mask_key = PrivateKey(os.urandom(KEY_BYTES))
         self.share_key = PrivateKey(os.urandom(KEY_BYTES))
         self.public_keys = PublicKeys(self.mask_key.public_key, self.share_key.public_key)

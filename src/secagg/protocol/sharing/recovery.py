@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.descriptor import SampleContext
 from secagg.protocol.manifest import Statement
 from secagg.protocol.sharing.keys import (
     KEY_BYTES,
@@ -37,7 +37,7 @@ class DroppedSite(Document, frozen=True):
 
 
 def restore_secrets(
-    context: RunContext, statement: Statement, tables: RevealTables, reveals: Mapping[int, bytes]
+    context: SampleContext, statement: Statement, tables: RevealTables, reveals: Mapping[int, bytes]
 ) -> dict[int, bytes] | None:
     """Return each participant's secret by position, or None if more reveals are needed.
 
@@ -102,7 +102,7 @@ def derive_self_mask_removal(
 
 
 def list_dropped_sites(
-    context: RunContext, survivors: Flags, secrets: Mapping[int, bytes], key_table: BytesLike
+    context: SampleContext, survivors: Flags, secrets: Mapping[int, bytes], key_table: BytesLike
 ) -> list[DroppedSite]:
     def get_mask_key(position: int) -> bytes:
         start = position * SIGNED_KEYS_BYTES

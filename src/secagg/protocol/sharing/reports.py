@@ -16,7 +16,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from secagg.errors import ProtocolError
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.descriptor import SampleContext
 from secagg.protocol.parameters import Parameters
 from secagg.protocol.sharing.field import ELEMENT_BYTES, FIELD_PRIME, Elements
 from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
@@ -53,7 +53,7 @@ class SumStatement(Document, frozen=True):
 class UndecryptableShareError(ProtocolError):
     """A member refuses a whole sum. `senders` is a bitmap of the positions whose shares fail."""
 
-    def __init__(self, context: RunContext, kind: SumKind, senders: Sequence[int]) -> None:
+    def __init__(self, context: SampleContext, kind: SumKind, senders: Sequence[int]) -> None:
         site_ids = [context.sites[sender].site_id for sender in senders[:10]]
         super().__init__(
             f"cannot add the shares of the {kind} sum: those of {len(senders)} sender(s) are "
@@ -103,7 +103,7 @@ class ReportLayout:
 
 
 def create_report_bundle(
-    context: RunContext,
+    context: SampleContext,
     sender: int,
     size_report: Elements,
     bound_report: Elements,
@@ -181,7 +181,7 @@ class ReportTable:
 
 
 def add_report_shares(
-    context: RunContext,
+    context: SampleContext,
     statement: SumStatement,
     recipient: int,
     ciphertexts: bytes,

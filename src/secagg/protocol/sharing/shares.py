@@ -18,7 +18,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from numpy.typing import NDArray
 
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.descriptor import SampleContext
 from secagg.protocol.sharing.keys import PrivateKey, derive_key
 from secagg.protocol.sharing.shamir import SHARE_BYTES, split_secret
 from secagg.protocol.wire import BytesLike, compute_digest
@@ -98,7 +98,7 @@ class ShareCipher:
 
 
 def create_bundle(
-    context: RunContext,
+    context: SampleContext,
     kind: ShareKind,
     sender: int,
     secret: bytes,
@@ -120,7 +120,7 @@ def create_bundle(
 
 
 def create_upload_bundle(
-    context: RunContext,
+    context: SampleContext,
     sender: int,
     secret: bytes,
     shared_secrets: Mapping[int, bytes],

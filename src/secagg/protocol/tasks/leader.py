@@ -1,0 +1,336 @@
+"""The leader's state machine for one task. It has no clock, socket or disk.
+
+1. Every connected site accepts or declines the invitation.
+2. The leader *selects* complete groups of accepting sites, and only those run their functions.
+   If a site fails, the next group replaces its group.
+3. The most common layout becomes that of the sum, and the sites that have it are the sample of an
+   *attempt*, which `attempt.py` runs. If that aborts, the next one omits the sites at fault.
+
+The ledger holds only the request and the outcome. A new leader starts again at step 1, and sites
+answer from the values that they have kept. A second sum is as safe as the first: it is another
+union of complete groups, or the authority has accepted disclosure.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from secagg.errors import ProtocolError
+from secagg.protocol.membership import Roster
+from secagg.protocol.parameters import MAX_SAMPLE_SIZE
+from secagg.protocol.tasks.attempt import Abort, TaskAttempt
+from secagg.protocol.tasks.context import TaskContext, TaskDescriptor
+from secagg.protocol.tasks.failures import describe_failure, find_sample_error
+from secagg.protocol.tasks.groups import (
+    MAX_GROUP_SIZE,
+    Group,
+    list_enrolled_sites,
+    list_usable_groups,
+)
+from secagg.protocol.tasks.messages import (
+    ComputeRequest,
+    LayoutAnswer,
+    LeaderMessage,
+    TaskAcceptance,
+    TaskAnswer,
+    TaskDismissal,
+    TaskWithdrawal,
+)
+from secagg.protocol.tasks.records import (
+    TaskEvidence,
+    TaskExclusion,
+    TaskStatus,
+    decode_layout,
+)
+from secagg.protocol.tasks.request import OpenTask
+from secagg.protocol.wire import compute_digest, encode, pack_indexes
+
+MAX_ABORT_COUNT = 8
+"""For each leader."""
+_MAX_REPLACEMENT_TIMEOUTS = 2
+"""A group that is selected late gets its own timeout, but not beyond this many from the start."""
+_ISOLATION_PART_COUNT = 3
+_FIRST_ISOLATING_FAILURE = 2
+"""A first corrupt sum may be an accident that does not repeat."""
+_MAX_LISTED_SITE_COUNT = 5
+
+
+@dataclass(frozen=True)
+class TaskOutcome:
+    evidence: TaskEvidence | None
+    failure: str | None
+    site_count: int
+    exclusions: dict[TaskExclusion, bytes]
+
+
+class TaskLeader:
+    """Sites are roster indexes. After each call, the caller sends the requests of the due sites."""
+
+    def __init__(
+        self,
+        open_task: OpenTask,
+        roster: Roster,
+        roster_digest: bytes,
+        *,
+        epoch: int,
+        answer_timeout_seconds: float,
+        now: float,
+    ) -> None:
+        """`answer_timeout_seconds` is for any step that needs neither a function nor a transfer."""
+        self.open_task = open_task
+        self.attempt: TaskAttempt | None = None
+        self.aborts: list[Abort] = []
+        self._request = open_task.task.request
+        self._epoch = epoch
+        self._answer_timeout_seconds = answer_timeout_seconds
+        self._started_at = self._accepted_at = now
+        self._due_sites: set[int] = set()
+        self._accepted: set[int] = set()
+        self._declined: set[int] = set()
+        """Another process of such a site, for other jobs, may still accept."""
+        self._failures: dict[int, TaskExclusion] = {}
+        """The sites that take no further part."""
+        self._compute_deadlines: dict[int, float] = {}
+        """Of the sites that were asked for their values, and have not answered."""
+        self._layouts: dict[int, bytes] = {}
+        """The encoded layout of each site that has its values."""
+        self._valid_layouts: dict[bytes, bytes] = {}
+        """Equal layouts share one object."""
+        self._sum_layout: bytes | None = None
+        self._awaited: list[int] = []
+        self._exclusions: dict[int, TaskExclusion] = {}
+        """Of the latest selection."""
+        self._roster_digest = b""
+        self.set_roster(roster, roster_digest)
+
+    def set_roster(self, roster: Roster, roster_digest: bytes) -> None:
+        """An open attempt keeps its roster."""
+        if roster_digest == self._roster_digest:
+            return
+        self._roster = roster
+        self._roster_digest = roster_digest
+        groups = list_usable_groups(roster)
+        if self._request.accepts_disclosure:
+            groups = [(index,) for index in list_enrolled_sites(roster)]
+        # Every leader derives this order, so a successor needs no other site's function.
+        self._groups = sorted(
+            groups, key=lambda group: compute_digest(self._request.task_id + pack_indexes(group))
+        )
+
+    def take_due_sites(self) -> set[int]:
+        sites, self._due_sites = self._due_sites, set()
+        if (attempt := self.attempt) is not None:
+            sites.update(attempt.context.sample[position] for position in attempt.due_positions)
+            attempt.due_positions = set()
+        return sites
+
+    def build_requests(self, index: int, now: float) -> list[LeaderMessage]:
+        if reason := self._failures.get(index):
+            has_other_layout = reason is TaskExclusion.OTHER_LAYOUT
+            return [TaskDismissal(reason, (self._sum_layout or b"") if has_other_layout else b"")]
+        if index in self._compute_deadlines:
+            return [ComputeRequest(max(0.0, self._compute_deadlines[index] - now))]
+        if self.attempt is None or index not in self.attempt.context.position_by_index:
+            return []
+        return self.attempt.build_requests(self.attempt.context.position_by_index[index])
+
+    def decline_site(self, index: int, reason: TaskExclusion) -> None:
+        """The site has answered its invitation with a withdrawal."""
+        if reason is TaskExclusion.NOT_OFFERED:
+            self._declined.add(index)
+        else:
+            self.exclude_site(index, reason)
+
+    def receive_answer(self, index: int, answer: TaskAnswer, now: float) -> None:
+        """Raise ProtocolError for an invalid answer. The caller then excludes the site."""
+        match answer:
+            case TaskAcceptance():
+                if index not in self._accepted:
+                    self._accepted_at = now
+                self._accepted.add(index)
+                self._due_sites.add(index)
+            case TaskWithdrawal():
+                self.exclude_site(index, answer.reason)
+            case LayoutAnswer():
+                if index in self._compute_deadlines:
+                    self._record_layout(index, answer.encoded_layout)
+            case _ if self.attempt is not None and index in self.attempt.context.position_by_index:
+                position = self.attempt.context.position_by_index[index]
+                self.attempt.receive_answer(position, answer, now)
+
+    def _record_layout(self, index: int, encoded_layout: bytes) -> None:
+        if encoded_layout not in self._valid_layouts:
+            if encode(decode_layout(encoded_layout)) != encoded_layout:
+                raise ProtocolError("the layout is not in its canonical encoding")
+            self._valid_layouts[encoded_layout] = encoded_layout
+        self._layouts[index] = self._valid_layouts[encoded_layout]
+        del self._compute_deadlines[index]
+
+    def exclude_site(self, index: int, reason: TaskExclusion) -> None:
+        self._failures.setdefault(index, reason)
+        self._compute_deadlines.pop(index, None)
+        self._due_sites.add(index)
+        if self.attempt is not None and index in self.attempt.context.position_by_index:
+            self.attempt.abandon_site(self.attempt.context.position_by_index[index])
+
+    def plan_step(self, present_sites: Collection[int], now: float) -> TaskOutcome | None:
+        """`present_sites` have a control connection, or may be about to open one again."""
+        if self.attempt is None:
+            return self._plan_sample(present_sites, now)
+        self._abandon_late_sites(self.attempt, present_sites, now)
+        result = self.attempt.advance(now)
+        if isinstance(result, TaskEvidence):
+            return self._create_result(self.attempt, result)
+        if result is not None:
+            self.attempt = None
+            self.aborts.append(result)
+            return self._plan_sample(present_sites, now)
+        return None
+
+    def _abandon_late_sites(
+        self, attempt: TaskAttempt, present_sites: Collection[int], now: float
+    ) -> None:
+        for position in list(attempt.list_awaited()):
+            if position not in attempt.list_awaited():  # Its group has just been discarded.
+                continue
+            index = attempt.context.sample[position]
+            deadline = attempt.progress_at + self._answer_timeout_seconds
+            if (started_at := attempt.get_large_upload_start(position)) is not None:
+                deadline = max(deadline, started_at + self._request.timeout_seconds)
+            if index not in present_sites:
+                attempt.abandon_site(position)
+                self._exclusions[index] = TaskExclusion.NOT_CONNECTED
+            elif now > deadline:
+                self.exclude_site(index, TaskExclusion.TIMED_OUT)
+
+    def _find_exclusion(
+        self, index: int, present_sites: Collection[int], now: float
+    ) -> TaskExclusion | None:
+        if now > self._compute_deadlines.get(index, now) + self._answer_timeout_seconds:
+            self.exclude_site(index, TaskExclusion.TIMED_OUT)
+        if self._sum_layout and self._layouts.get(index, self._sum_layout) is not self._sum_layout:
+            self.exclude_site(index, TaskExclusion.OTHER_LAYOUT)
+        if index in self._failures:
+            return self._failures[index]
+        if index in self._declined and index not in self._accepted:
+            return TaskExclusion.NOT_OFFERED
+        is_silent = now > self._accepted_at + self._answer_timeout_seconds
+        if index not in present_sites or (is_silent and index not in self._accepted):
+            return TaskExclusion.NOT_CONNECTED
+        return None
+
+    def _select_sites(self, present_sites: Collection[int], now: float) -> list[int]:
+        """Take the first usable groups, and ask those that have accepted for their values."""
+        max_count = max(self._request.sample_size or MAX_SAMPLE_SIZE, self._request.min_sample_size)
+        max_count = min(max_count, MAX_SAMPLE_SIZE - MAX_GROUP_SIZE + 1)
+        isolated_groups = self._list_isolated_groups()
+        self._exclusions = dict.fromkeys(list_enrolled_sites(self._roster), TaskExclusion.NO_GROUP)
+        selected: list[int] = []
+        for group in self._groups:
+            reasons = [self._find_exclusion(index, present_sites, now) for index in group]
+            default_reason = None
+            if any(reasons):
+                default_reason = TaskExclusion.INCOMPLETE_GROUP
+            elif group in isolated_groups:
+                default_reason = TaskExclusion.FAULT_ISOLATION
+            elif len(selected) >= max_count:
+                default_reason = TaskExclusion.NOT_SAMPLED
+            for index, reason in zip(group, reasons, strict=True):
+                # A selected site that is missing in the end was dropped with its group.
+                self._exclusions[index] = reason or default_reason or TaskExclusion.INCOMPLETE_GROUP
+            if default_reason is None:
+                selected += group
+                if self._accepted.issuperset(group):
+                    self._request_values(group, now)
+        return selected
+
+    def _list_isolated_groups(self) -> set[Group]:
+        """After repeated corrupt sums, each attempt omits another part of the groups."""
+        failure_count = sum(abort.is_sum_corrupt for abort in self.aborts)
+        if failure_count < _FIRST_ISOLATING_FAILURE:
+            return set()
+        part_count = min(_ISOLATION_PART_COUNT, len(self._groups)) or 1
+        return set(self._groups[failure_count % part_count :: part_count])
+
+    def _request_values(self, group: Group, now: float) -> None:
+        timeout_seconds = self._request.timeout_seconds
+        last_deadline = self._started_at + _MAX_REPLACEMENT_TIMEOUTS * timeout_seconds
+        for index in group:
+            if index not in self._layouts and index not in self._compute_deadlines:
+                self._compute_deadlines[index] = min(now + timeout_seconds, max(now, last_deadline))
+                self._due_sites.add(index)
+
+    def _plan_sample(self, present_sites: Collection[int], now: float) -> TaskOutcome | None:
+        selected = self._select_sites(present_sites, now)
+        if len(self.aborts) >= MAX_ABORT_COUNT:
+            return self._create_failure(f"{len(self.aborts)} attempts aborted", selected)
+        self._awaited = [index for index in selected if index not in self._layouts]
+        if self._awaited:
+            return None
+        if self._sum_layout is None and self._layouts:
+            counts = Counter(self._layouts.values()).most_common(2)
+            if len(counts) > 1 and counts[0][1] == counts[1][1]:
+                return self._create_failure(
+                    "the sites return different names or shapes, and none are the most common",
+                    selected,
+                )
+            self._sum_layout = counts[0][0]
+            return self._plan_sample(present_sites, now)
+        organizations = [self._roster.sites[index].organization for index in selected]
+        if cause := find_sample_error(self._request, organizations):
+            return self._create_failure(cause, selected)
+        self._open_attempt(sorted(selected), self._sum_layout or b"", now)
+        return None
+
+    def _open_attempt(self, sample: list[int], encoded_layout: bytes, now: float) -> None:
+        task = self.open_task.task
+        descriptor = encode(
+            TaskDescriptor(
+                request_digest=compute_digest(task.encoded_request),
+                roster_digest=self._roster_digest,
+                layout_digest=compute_digest(encoded_layout),
+                epoch=self._epoch,
+                attempt=len(self.aborts) + 1,
+                sample=pack_indexes(sample),
+            )
+        )
+        context = TaskContext(descriptor, task, self._roster)
+        self.attempt = TaskAttempt(context, descriptor, encoded_layout, now)
+
+    def _list_exclusions(self, survivors: Collection[int]) -> dict[TaskExclusion, list[int]]:
+        sites: dict[TaskExclusion, list[int]] = defaultdict(list)
+        for index, reason in sorted((self._exclusions | self._failures).items()):
+            if index not in survivors:
+                sites[reason].append(index)
+        return sites
+
+    def _create_result(self, attempt: TaskAttempt, evidence: TaskEvidence) -> TaskOutcome:
+        positions = attempt.context.list_positions(evidence.statement.survivors)
+        exclusions = self._list_exclusions({attempt.context.sample[item] for item in positions})
+        return TaskOutcome(evidence, None, len(positions), _pack_exclusions(exclusions))
+
+    def _create_failure(self, cause: str, selected: list[int]) -> TaskOutcome:
+        if self.aborts:
+            cause += f"; the last attempt aborted because {self.aborts[-1].cause}"
+        exclusions = self._list_exclusions(set(selected))
+        failure = describe_failure(self._request, self._roster, cause, exclusions)
+        return TaskOutcome(None, failure, 0, _pack_exclusions(exclusions))
+
+    def build_status(self) -> TaskStatus:
+        attempt, awaited = self.attempt, self._awaited
+        if attempt is not None:
+            awaited = [attempt.context.sample[item] for item in list(attempt.list_awaited())]
+        listed = sorted(awaited)[:_MAX_LISTED_SITE_COUNT]
+        return TaskStatus(
+            task_id=self._request.task_id.hex(),
+            name=self._request.name,
+            job=self._request.job,
+            opened_at=self.open_task.opened_at,
+            step=attempt.step if attempt else "compute",
+            awaited_site_count=len(awaited),
+            awaited_site_ids=tuple(self._roster.sites[index].site_id for index in listed),
+        )
+
+
+def _pack_exclusions(exclusions: dict[TaskExclusion, list[int]]) -> dict[TaskExclusion, bytes]:
+    return {reason: pack_indexes(indexes) for reason, indexes in exclusions.items()}
