@@ -14,10 +14,14 @@ probability of at most q = max(n/C, 1 - n/C), and the fixed sample size costs a 
 
 The commands require P <= 2^-40 for k = `COVERED_SUM_COUNT` and L = 2C/3. With samples of 600 from
 2,400 sites and 15% dropouts, the bound covers 1,791 sums.
+
+The sums may be of several jobs. A joint draw gives each site its own q, given the other jobs'
+samples. The product then omits the k + s smallest factors, and `joint_draw` keeps it low enough.
 """
 
 import math
 from collections import Counter
+from collections.abc import Collection
 
 from secagg.errors import ConfigurationError
 from secagg.protocol.membership import Roster
@@ -27,32 +31,34 @@ COVERED_SUM_COUNT = 256
 MAX_LOG2_ISOLATION_PROBABILITY = -40
 
 
-def compute_log2_isolation_bound(sample_size: int, roster: Roster) -> float:
+def compute_log2_isolation_bound(probabilities: Collection[float], roster: Roster) -> float:
     """Bound the probability that a combination of the covered sums holds only two organizations.
 
-    It assumes an honest leader, that every enrolled site is connected, and that a third of the
-    sites drop out, independently of the sample. The module's docstring derives it.
+    `probabilities` has one item for each site that can be drawn: its probability given all earlier
+    samples. The bound assumes an honest leader, and that a third of the sites drop out,
+    independently of the sample. The module's docstring derives it.
     """
     site_counts = Counter(site.organization for site in roster.sites if not site.is_revoked)
-    site_count = site_counts.total()
-    if site_count <= sample_size:
-        return 0.0
-    isolated_count = sum(count for _, count in site_counts.most_common(2))
-    determined_count = max(2 * site_count // 3 - COVERED_SUM_COUNT - isolated_count, 0)
+    free_count = COVERED_SUM_COUNT + sum(count for _, count in site_counts.most_common(2))
+    bits = sorted((-math.log2(max(value, 1 - value)) for value in probabilities), reverse=True)
+    determined_bits = max(2 / 3 * sum(bits) - sum(bits[:free_count]), 0.0)
     pair_count = max(math.comb(len(site_counts), 2), 1)
-    match_probability = max(sample_size, site_count - sample_size) / site_count
-    log2_case_count = math.log2(COVERED_SUM_COUNT * pair_count * (site_count + 1))
-    return min(log2_case_count + determined_count * math.log2(match_probability), 0.0)
+    log2_case_count = math.log2(COVERED_SUM_COUNT * pair_count * (len(bits) + 1))
+    return min(log2_case_count - determined_bits, 0.0)
+
+
+def are_samples_random_enough(probabilities: Collection[float], roster: Roster) -> bool:
+    return compute_log2_isolation_bound(probabilities, roster) <= MAX_LOG2_ISOLATION_PROBABILITY
 
 
 def require_disclosure_acceptance(
     operation: str, sample_size: int, roster: Roster, *, is_accepted: bool
 ) -> None:
     """Refuse `operation`, such as "a revert", if it may disclose updates without `is_accepted`."""
-    bound = compute_log2_isolation_bound(sample_size, roster)
-    if is_accepted or bound <= MAX_LOG2_ISOLATION_PROBABILITY:
-        return
     site_count = sum(not site.is_revoked for site in roster.sites)
+    probabilities = [min(sample_size / max(site_count, 1), 1.0)] * site_count
+    if is_accepted or are_samples_random_enough(probabilities, roster):
+        return
     raise ConfigurationError(
         f"{operation} can disclose a site's update: if sites train again from a model that they "
         "have already trained from, the two sums differ by the updates of the sites that miss one "

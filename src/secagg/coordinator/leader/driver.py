@@ -27,6 +27,7 @@ from secagg.protocol.operations import ChangeBase, CreateJob, OperatorCommand
 from secagg.protocol.rounds.audit import add_audit_record
 from secagg.protocol.rounds.commands import apply_command, change_base, require_unrevoked_key
 from secagg.protocol.rounds.job_list import create_job
+from secagg.protocol.rounds.joint_draw import JointDraw
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.scheduling import get_idle_seconds
@@ -61,12 +62,13 @@ class Driver:
         hub: LinkHub,
         view: StateView,
         previous_hints: Hints,
+        joint_draw: JointDraw | None = None,
     ) -> None:
         self._services, self._store, self._hub = services, store, hub
         self._job = services.job
         self._inbox = hub.inboxes[services.job]
         self._get_time = services.follower.clock.get_time
-        self.leader = Leader(view, random.Random(), self._get_time())
+        self.leader = Leader(view, random.Random(), self._get_time(), joint_draw)
         if view.run is not None and view.run.state.digest == previous_hints.run:
             self.leader.presence.adopt_leases(previous_hints.lease_ends, self._get_time())
         if hub.has_unlinked_node:

@@ -42,6 +42,7 @@ from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.health import Degradations, Judge, NodeSample
 from secagg.protocol.jobs import DEFAULT_JOB, describe_unknown_job
 from secagg.protocol.operations import AuditPage, AuditRecord, ClusterStatus, OperatorCommand
+from secagg.protocol.rounds.joint_draw import JointDraw
 from secagg.protocol.rounds.state import Checkpoint, get_audit_key
 from secagg.protocol.rounds.transitions import claim_leadership
 from secagg.protocol.rounds.view import StateView
@@ -70,6 +71,7 @@ class Leadership:
         """Set while this replica leads."""
         self._drivers: dict[str, Driver] = {}
         """By job. One whose model no replica can supply has none, and delays no other."""
+        self._joint_draw = JointDraw()
         self._unloadable_jobs: set[str] = set()
         self._suspected_epoch = 0
 
@@ -263,6 +265,7 @@ class Leadership:
         finally:
             self._term = None
             self._drivers.clear()
+            self._joint_draw = JointDraw()
             self._unloadable_jobs.clear()
             self._hub.set_epoch(0)
 
@@ -319,7 +322,12 @@ class Leadership:
         services = self._services.get_job(job)
         # No variable keeps the first view, whose model would stay in memory for the whole epoch.
         self._drivers[job] = Driver(
-            services, term, self._hub, await self._load_first_view(term, job), previous_hints
+            services,
+            term,
+            self._hub,
+            await self._load_first_view(term, job),
+            previous_hints,
+            self._joint_draw,
         )
         await self._drivers[job].run()
 

@@ -9,6 +9,7 @@ import random
 from secagg.protocol.messages import Report, SiteMessage
 from secagg.protocol.rounds.collection import PhaseCollection
 from secagg.protocol.rounds.incarnations import ReportedIncarnations
+from secagg.protocol.rounds.joint_draw import JointDraw
 from secagg.protocol.rounds.phases.committee import ConfirmPlanner
 from secagg.protocol.rounds.phases.planner import PhasePlanner, UnmaskJob
 from secagg.protocol.rounds.phases.report import LimitsPlanner, ReportPlanner
@@ -25,11 +26,22 @@ from secagg.protocol.rounds.view import StateView
 
 
 class Leader:
-    def __init__(self, view: StateView, generator: random.Random, now: float) -> None:
+    def __init__(
+        self,
+        view: StateView,
+        generator: random.Random,
+        now: float,
+        joint_draw: JointDraw | None = None,
+    ) -> None:
+        """The leaders of all jobs share `joint_draw`."""
+        joint_draw = joint_draw or JointDraw()
         self.view = view
         self.presence = Presence(view.state, now)
         self.processes = SiteProcesses()
-        self.scheduler = Scheduler(self.presence, generator)
+        self.scheduler = Scheduler(self.presence, generator, joint_draw)
+        joint_draw.add_job(
+            view.state.job, lambda now: self.scheduler.describe_demand(self.view, now)
+        )
         self._generator = generator
         self._planned_at = now
         self.certificate_expiries: dict[int, int] = {}
@@ -54,7 +66,7 @@ class Leader:
             return None
         match run.state.phase:
             case Phase.KEYS | Phase.SHARES:
-                return SetupPlanner(run, self.presence, self._generator, now)
+                return SetupPlanner(run, self.presence, self.scheduler, now)
             case Phase.REPORT:
                 return ReportPlanner(run, self.presence, self._generator, now)
             case Phase.SIZE_REVEAL | Phase.BOUND_REVEAL:
@@ -81,6 +93,7 @@ class Leader:
     def receive_message(self, site_index: int, message: SiteMessage) -> None:
         if isinstance(message, Report):
             self.presence.set_report(site_index, message)
+            self.scheduler.joint_draw.record_rates(site_index, message)
             if message.signed_incarnation:
                 self.reported_incarnations.add_report(self.view, message.signed_incarnation)
             if message.certificate_expires_at is None:

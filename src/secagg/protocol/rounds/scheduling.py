@@ -4,16 +4,32 @@ A sample is announced during the round before, so that its slow links can prefet
 If none was, as for version 1 or after a restore, the leader first announces one and waits for the
 sites' rates, unless the model is too small to measure a link. An attempt then waits for prefetches,
 but at most `round_seconds` from the announcement, so a cadence is never delayed.
+
+Beside other jobs, each draw takes its probabilities from `joint_draw`. A site that is overbooked
+nevertheless, because its rate was unknown or an attempt opens at an unexpected time, is replaced
+before the opening. Only a retry waits for other jobs instead, and at most until its own next slot.
 """
 
+import dataclasses
 import math
 import random
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
 
 from secagg.protocol.jobs import format_job_option
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.incarnations import advance_attempt_count, has_incarnation
+from secagg.protocol.rounds.joint_draw import (
+    JobDemand,
+    JointDraw,
+    Reservation,
+    Window,
+    rank_sites,
+)
+from secagg.protocol.rounds.link_sharing import compute_load
+from secagg.protocol.rounds.pacing import SLOW_FRACTION
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
@@ -28,24 +44,41 @@ _PREFETCH_FRACTION = 0.9
 _MIN_ARRIVAL_GRACE_SECONDS = 5.0
 _MAX_ARRIVAL_GRACE_COUNT = 8
 _FIRST_RETRY_SECONDS = 0.25
+_STALLED_ABORT_COUNT = 2
+"""After this many consecutive aborts, a job reserves no link for its next attempt."""
 _MAX_EARLY_SAMPLE_SIZE = 2**14
 """Each batch of reports adds a bitmap of the sample to the state record, whose size is limited."""
 
 
 def draw_sample(
-    view: StateView, generator: random.Random, connected: Collection[int], kept: Iterable[int] = ()
+    view: StateView,
+    generator: random.Random,
+    connected: Collection[int],
+    kept: Iterable[int] = (),
+    ranking: Sequence[int] | None = None,
 ) -> list[int] | None:
     """Take `kept`, then connected sites, then the others, each uniformly, under the cap.
 
-    One connected site of each of `min_organizations` organizations precedes them all.
+    One connected site of each of `min_organizations` organizations precedes them all. With
+    `ranking`, the connected sites come in that order, and those that it omits come last.
     Returns None if the roster cannot fill a sample.
     """
     sites, policy = view.roster.sites, view.policy
-    candidates: list[int] = []
-    for group in (kept, connected, range(len(sites))):
+
+    def shuffle_sites(group: Iterable[int]) -> list[int]:
         indexes = sorted(filter(view.roster.is_enrolled, group))
         generator.shuffle(indexes)
-        candidates += indexes
+        return indexes
+
+    candidates = [
+        *shuffle_sites(kept),
+        *(
+            shuffle_sites(connected)
+            if ranking is None
+            else filter(view.roster.is_enrolled, ranking)
+        ),
+        *sorted(shuffle_sites(range(len(sites))), key=lambda index: index in connected),
+    ]
     first_by_organization: dict[str, int] = {}
     for index in candidates:
         if index in connected and len(first_by_organization) < policy.min_organizations:
@@ -101,8 +134,28 @@ def _get_arrival_grace_seconds(settings: Settings) -> float:
     return max(settings.liveness_timeout_seconds, _MIN_ARRIVAL_GRACE_SECONDS)
 
 
+def _get_expected_seconds(state: ClusterState) -> float:
+    """Return for how long an attempt keeps its sites from other jobs."""
+    record = state.last_attempt
+    if state.settings.back_to_back and record is not None and record.version is not None:
+        return record.ended_at - record.opened_at
+    return state.settings.round_seconds
+
+
+def _get_next_window(state: ClusterState, now: float) -> Window:
+    """Return when the next attempt is expected, unless it is a retry."""
+    settings, record, starts_at = state.settings, state.last_attempt, now
+    if state.slot_at is not None and not settings.back_to_back:
+        starts_at = max(starts_at, state.slot_at + settings.round_seconds)
+    if state.attempt is not None:
+        seconds = record.ended_at - record.opened_at if record else settings.round_seconds
+        starts_at = max(starts_at, state.attempt.opened_at + seconds)
+    return Window(starts_at, _get_expected_seconds(state))
+
+
 class Scheduler:
-    def __init__(self, presence: Presence, generator: random.Random) -> None:
+    def __init__(self, presence: Presence, generator: random.Random, joint_draw: JointDraw) -> None:
+        self.joint_draw = joint_draw
         self.waiting_reason: str | None = None
         self.prefetch_seconds = 0.0
         """While the opening waits long for slow links, the others' downloads spread over this."""
@@ -112,6 +165,9 @@ class Scheduler:
         """Of the state that `_due_since` refers to. The driver may refuse a proposed opening."""
         self._has_announced = False
         """Whether the next sample was announced after the last attempt, instead of during it."""
+        self._latest_draw: tuple[ClusterState, Reservation] | None = None
+        """With the state that it was drawn from. Other jobs must see it before it is committed."""
+        self._revised_at = -math.inf
 
     def get_overdue_seconds(self, view: StateView, now: float) -> float:
         """Return how long an attempt has been due, or 0 while the bounded waits explain that."""
@@ -134,18 +190,26 @@ class Scheduler:
             return None
         if self._due_since is None:
             self._due_since = now
-        deferred_sample = self._get_deferred_sample(view)
+        if self._should_retry_wait(view, now):
+            self.waiting_reason = "the retry waits for other jobs to release its sites' links"
+            self._due_since = None
+            return None
+        if now >= self._revised_at + view.state.settings.heartbeat_seconds:
+            self._revised_at = now
+            if proposal := self._revise_announcement(view, now):
+                return proposal
+        deferred_sample = self._get_deferred_sample(view, now)
         result = deferred_sample or self._draw_when_ready(view, now - self._due_since, now)
         if isinstance(result, str):
-            self.waiting_reason = result
+            self.waiting_reason, self._latest_draw = result, None
             return None
         self.waiting_reason = None
         if view.pacing.is_measurable and not view.next_sample and not deferred_sample:
             self._has_announced, self._due_since = True, None
             return transitions.announce_sample(view.state, result)
         self._has_announced = False
-        report_deadline = now + self._get_report_seconds(view, result)
-        return transitions.open_attempt(
+        report_deadline = now + self._get_report_seconds(view, result, now)
+        proposal = transitions.open_attempt(
             view.state,
             view.policy.federation_id,
             result,
@@ -154,21 +218,141 @@ class Scheduler:
             may_plan_early=not deferred_sample and _can_plan_early(view),
             is_deferred=deferred_sample is not None,
         )
+        state = proposal.state
+        slot_at = self.joint_draw.align_slot(state.job, state.job_names, state.slot_at or now, now)
+        return dataclasses.replace(proposal, state=replace(state, slot_at=slot_at))
 
-    def _get_deferred_sample(self, view: StateView) -> list[int] | None:
+    def draw_next_sample(self, view: StateView, now: float) -> list[int] | None:
+        """Return the sample that the open attempt announces for the one after it."""
+        window = _get_next_window(view.state, now)
+        sites = self._presence.list_available_sites(now)
+        return self._draw(
+            view, self.list_candidates(view, sites, window.starts_at), (), window, now
+        )
+
+    def list_candidates(
+        self, view: StateView, indexes: Collection[int], opens_at: float
+    ) -> Collection[int]:
+        """A site that is still downloading the frozen part counts as not connected."""
+        return self._presence.select_frozen_holders(indexes, view.state)
+
+    def _list_ready_sites(self, view: StateView, now: float) -> Collection[int]:
+        return self.list_candidates(view, self._presence.connected, now)
+
+    def describe_demand(self, view: StateView, now: float) -> JobDemand:
+        state, run, window = view.state, view.run, _get_next_window(view.state, now)
+        sites = self._presence.list_available_sites(now)
+        candidates = self.list_candidates(view, sites, window.starts_at)
+        is_active = (
+            _find_stop_reason(state) is None
+            and state.abort_count < _STALLED_ABORT_COUNT
+            and len(candidates) >= view.policy.min_survivors
+            and (now < run.attempt.deadline if run else not self.get_overdue_seconds(view, now))
+        )
+        samples = []
+        if self._latest_draw is not None and self._latest_draw[0] is state:
+            samples.append(self._latest_draw[1])
+        elif is_active and view.next_sample:
+            samples.append(Reservation(view.next_sample, window))
+        pending_samples = list(samples)
+        if run is not None and now < run.attempt.deadline:
+            opened_at, sample = run.attempt.opened_at, run.context.sample
+            samples.append(Reservation(sample, Window(opened_at, window.seconds)))
+            pending_sites = [
+                index
+                for position, index in enumerate(sample)
+                if not (run.committed[position] or run.is_closed(position))
+            ]
+            full_window = Window(opened_at, run.attempt.settings.round_seconds)
+            pending_samples.append(Reservation(pending_sites, full_window))
+        has_cadence = not (state.settings.back_to_back or state.is_archived)
+        return JobDemand(
+            pacing=view.expected_pacing,
+            sample_size=view.policy.sample_size,
+            candidates=candidates,
+            is_active=is_active,
+            period_seconds=state.settings.round_seconds if has_cadence else None,
+            slot_at=state.slot_at,
+            samples=tuple(samples),
+            pending_samples=tuple(pending_samples),
+        )
+
+    def _draw(
+        self,
+        view: StateView,
+        connected: Collection[int],
+        kept: Collection[int],
+        window: Window,
+        now: float,
+    ) -> list[int] | None:
+        """Like `draw_sample`, but within the capacity of the links that other jobs use too."""
+        job, ranking = view.state.job, None
+        overbooked = self.joint_draw.list_overbooked_sites(job, kept, window, now)
+        if (overbooked or len(kept) < view.policy.sample_size) and (
+            probabilities := self.joint_draw.compute_probabilities(
+                job, connected, window, view.roster, now
+            )
+        ):
+            replaced = {index for index in overbooked if probabilities.get(index) == 0}
+            ranking = self._rank_candidates(view, probabilities, replaced)
+            kept = set(kept) - replaced
+        sample = draw_sample(view, self._generator, connected, kept, ranking)
+        self._latest_draw = (view.state, Reservation(sample, window)) if sample else None
+        return sample
+
+    def _rank_candidates(
+        self, view: StateView, probabilities: Mapping[int, float], replaced: set[int]
+    ) -> list[int]:
+        """An absent site is a better filler than a busy one, unless the attempt could abort."""
+        ranking = rank_sites(probabilities, self._generator)
+        if replaced:  # A substitute has not prefetched.
+            rates = self.joint_draw.get_rates
+            ranking.sort(key=lambda index: compute_load(view.pacing, rates(index)) > SLOW_FRACTION)
+        busy_sites = sorted(index for index, value in probabilities.items() if not value)
+        self._generator.shuffle(busy_sites)
+        busy_sites.sort(key=lambda index: index not in replaced)
+        min_live_count = math.ceil((view.policy.sample_size + view.policy.min_survivors) / 2)
+        return ranking + busy_sites[: max(min_live_count - len(ranking), 0)]
+
+    def _get_opening_window(self, view: StateView, now: float) -> Window:
+        return Window(now, _get_expected_seconds(view.state))
+
+    def _list_overbooked_sites(
+        self, view: StateView, sites: Collection[int], now: float
+    ) -> set[int]:
+        window = self._get_opening_window(view, now)
+        return self.joint_draw.list_overbooked_sites(view.state.job, sites, window, now)
+
+    def _should_retry_wait(self, view: StateView, now: float) -> bool:
+        """Its sample was drawn for the next slot, when those links are free."""
+        state = view.state
+        if not state.abort_count or _get_next_window(state, now).starts_at <= now:
+            return False
+        sample = unpack_indexes(state.retry.deferred_sample) or view.next_sample
+        return bool(self._list_overbooked_sites(view, sample, now))
+
+    def _revise_announcement(self, view: StateView, now: float) -> Proposal | None:
+        """Replace overbooked sites now, so that they do not prefetch for too many jobs."""
+        if not (overbooked := self._list_overbooked_sites(view, view.next_sample, now)):
+            return None
+        window, connected = self._get_opening_window(view, now), self._list_ready_sites(view, now)
+        sample = self._draw(view, connected, view.next_sample, window, now)
+        if sample and len(self._list_overbooked_sites(view, sample, now)) < len(overbooked):
+            return transitions.announce_sample(view.state, sample)
+        self._latest_draw = None
+        return None
+
+    def _get_deferred_sample(self, view: StateView, now: float) -> list[int] | None:
         """The attempt that drew this sample opened no sum, so its repetition discloses nothing."""
-        retry, connected = view.state.retry, self._list_ready_sites(view)
+        retry, connected = view.state.retry, self._list_ready_sites(view, now)
         sites = [index for index in unpack_indexes(retry.deferred_sites) if index in connected]
         if len(sites) < view.policy.min_survivors or view.report_size_error:
             return None
-        return draw_sample(view, self._generator, connected, unpack_indexes(retry.deferred_sample))
+        kept, window = unpack_indexes(retry.deferred_sample), self._get_opening_window(view, now)
+        return self._draw(view, connected, kept, window, now)
 
-    def _list_ready_sites(self, view: StateView) -> Collection[int]:
-        """A site that is still downloading the frozen part counts as not connected."""
-        return self._presence.select_frozen_holders(self._presence.connected, view.state)
-
-    def _get_report_seconds(self, view: StateView, sample: list[int]) -> float:
-        connected, last_upload = self._list_ready_sites(view), view.state.last_upload
+    def _get_report_seconds(self, view: StateView, sample: list[int], now: float) -> float:
+        connected, last_upload = self._list_ready_sites(view, now), view.state.last_upload
         return view.expected_pacing.get_report_seconds(
             [self._presence.get_report(index) for index in sample if index in connected],
             last_upload.seconds if last_upload else 0.0,
@@ -186,7 +370,7 @@ class Scheduler:
                 f"{connected_count} sites are connected, "
                 f"expected at least min_survivors={view.policy.min_survivors}"
             )
-        if (ready_count := len(self._list_ready_sites(view))) < view.policy.min_survivors:
+        if (ready_count := len(self._list_ready_sites(view, now))) < view.policy.min_survivors:
             return (
                 f"{ready_count} of {connected_count} connected sites have downloaded the frozen "
                 f"part, expected at least min_survivors={view.policy.min_survivors}"
@@ -196,7 +380,7 @@ class Scheduler:
     def _draw_when_ready(self, view: StateView, due_seconds: float, now: float) -> list[int] | str:
         if view.report_size_error:
             return view.report_size_error
-        connected, policy = self._list_ready_sites(view), view.policy
+        connected, policy = self._list_ready_sites(view, now), view.policy
         liveness_timeout_seconds = view.state.settings.liveness_timeout_seconds
         kept: Collection[int] = view.next_sample
         present = [index for index in kept if index in connected]
@@ -219,12 +403,13 @@ class Scheduler:
             kept = present
         if reason := self._find_unprepared_sites(view, present, now - due_seconds, now):
             return reason
-        sample = draw_sample(view, self._generator, connected, kept)
+        window = self._get_opening_window(view, now)
+        sample = self._draw(view, connected, kept, window, now)
         if sample is None:
             return f"the roster cannot fill sample_size={policy.sample_size}; enroll more sites"
         if sum(index in connected for index in sample) < policy.min_survivors:
             # After a change of the policy or the roster, absent sites may displace connected ones.
-            sample = draw_sample(view, self._generator, connected, present) or sample
+            sample = self._draw(view, connected, present, window, now) or sample
         live_sites = [view.roster.sites[index] for index in sample if index in connected]
         organization_count = len({site.organization for site in live_sites})
         if len(live_sites) < policy.min_survivors or organization_count < policy.min_organizations:

@@ -1,7 +1,5 @@
 """The keys phase and the shares phase."""
 
-import random
-
 from msgspec.structs import replace
 
 from secagg.protocol.messages import KeysAnswer, SharesAnswer
@@ -10,7 +8,7 @@ from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.reported_sums import select_credible_sums
-from secagg.protocol.rounds.scheduling import draw_sample
+from secagg.protocol.rounds.scheduling import Scheduler
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
@@ -22,11 +20,9 @@ _PHASE_FRACTION = 0.2
 
 
 class SetupPlanner(PhasePlanner):
-    def __init__(
-        self, run: RunView, presence: Presence, generator: random.Random, now: float
-    ) -> None:
+    def __init__(self, run: RunView, presence: Presence, scheduler: Scheduler, now: float) -> None:
         super().__init__(run, presence, now)
-        self._generator = generator
+        self._scheduler = scheduler
 
     def plan_step(self, view: StateView, now: float) -> Proposal | None:
         collection, run = self.collection, self.collection.view
@@ -83,8 +79,5 @@ class SetupPlanner(PhasePlanner):
         state = view.state
         if state.next_sample or state.head_manifest.version + 1 == state.settings.max_versions:
             return state.next_sample
-        sites = self._presence.list_available_sites(now)
-        sample = draw_sample(
-            view, self._generator, self._presence.select_frozen_holders(sites, state)
-        )
+        sample = self._scheduler.draw_next_sample(view, now)
         return pack_indexes(sample) if sample else None
