@@ -180,7 +180,8 @@ class Machine:
             sites = [site for site in sites if link_indexes[site] == self.options.link]
         machine_index, machine_count = self.options.sites
         sites = sites[machine_index::machine_count]
-        parameters = read_authority_state(self.federation.authority_path).policy.parameters
+        policy = read_authority_state(self.federation.authority_path).policy
+        parameters = {policy.job: policy.parameters}
         process_count, channels, process_ids = min(get_core_count(), len(sites)), [], set()
         socket_limits = [(self.options.max_segment_bytes, 0)] * process_count
         if self.options.shape:

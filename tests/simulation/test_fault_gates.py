@@ -66,3 +66,14 @@ def test_dropped_and_cut_off_sites_do_not_count():
 
     progress.record_report(Progress(1, "upload", site=1, size=0, done=0))
     assert progress.done_fraction == 0.4
+
+
+def test_removed_site_keeps_only_its_finished_work():
+    progress = PhaseProgress({0: 0, 1: 0, 2: 0}, 1000, None)
+    request = Progress(1, "upload", site=0, size=1000, done=400, requested=500)
+    progress.record_report(request)
+    assert progress.try_permit(request, 1.0)
+    progress.remove_site(0)
+    progress.remove_site(1)
+
+    assert (progress.total, progress.is_settled) == (1400, True)

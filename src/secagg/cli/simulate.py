@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from secagg.errors import ConfigurationError, SecaggError
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 
 if TYPE_CHECKING:
     from secagg.simulation.records.history import Event
@@ -56,9 +57,12 @@ def simulate_scenario(
     )
     if report_path:
         report_path.write_text(json.dumps(report, indent=2) + "\n")
-    for attempt in report["attempts"]:
-        if attempt["max_relative_error"] is not None:
-            typer.echo(_format_version(attempt))
+    for job, job_report in report.get("jobs", {DEFAULT_JOB: report}).items():
+        for attempt in job_report["attempts"]:
+            if attempt["max_relative_error"] is not None:
+                typer.echo(_format_version(job, attempt))
+    for period in report.get("periods", ()):
+        typer.echo(_format_period(period))
     if report["idle_cores"] is not None:
         typer.echo(f"idle coordinator: {report['idle_cores']:.2f} cores")
     violations = report["violations"]
@@ -81,13 +85,27 @@ def _print_event(event: "Event") -> None:
         record = event.record
         outcome = f"published version {record.version}" if record.version else "aborted"
         cause = "" if record.version else f": {record.abort_message or record.abort_reason}"
+        attempt = f"attempt {record.attempt}{format_job_suffix(event.job)}"
         seconds = record.ended_at - record.opened_at
-        typer.echo(f"attempt {record.attempt} {outcome} after {seconds:.1f} s{cause}")
+        typer.echo(f"{attempt} {outcome} after {seconds:.1f} s{cause}")
 
 
-def _format_version(attempt: dict[str, Any]) -> str:
+def _format_version(job: str, attempt: dict[str, Any]) -> str:
+    cpu_seconds = attempt.get("coordinator_cpu_seconds")
     return (
-        "version {version}: {survivor_count} of {sampled_count} sites counted, "
+        "version {version}{suffix}: {survivor_count} of {sampled_count} sites counted, "
         "{cut_off_count} cut off, round {round_seconds:.2f} s, publish {publish_seconds:.2f} s, "
-        "coordinator CPU {coordinator_cpu_seconds:.1f} s, relative error {max_relative_error:.1e}"
-    ).format_map(attempt)
+        "{cpu}relative error {max_relative_error:.1e}"
+    ).format(
+        **attempt,
+        suffix=format_job_suffix(job),
+        cpu="" if cpu_seconds is None else f"coordinator CPU {cpu_seconds:.1f} s, ",
+    )
+
+
+def _format_period(period: dict[str, Any]) -> str:
+    return (
+        "period {version}: {survivor_count} of {sampled_count} sites counted, "
+        "{cut_off_count} cut off, {abort_count} abort(s), {seconds:.1f} s, "
+        "coordinator CPU {coordinator_cpu_seconds:.1f} s"
+    ).format_map(period)

@@ -38,7 +38,7 @@ class AttemptPlan:
         self.base_version = context.descriptor.base_version
         self.sample, self.run = context.sample, context.digest
         self.lost_sites: set[int] = set()
-        """The sampled sites that have been lost with their region."""
+        """The sampled sites that have been lost with their region, or through another job."""
         self._members = [context.sample[position] for position in context.committee]
 
     def is_feasible(self, committed_sites: Collection[int] = ()) -> bool:

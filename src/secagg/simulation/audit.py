@@ -30,8 +30,8 @@ _VALUES_PER_WORKER = 3 * 10**8
 async def audit_versions(
     history: History, scenario: Scenario, nodes: Sequence[NodeDirectory], groups: ProcessGroups
 ) -> None:
-    """Append each version's survivor set, lost blobs and accuracy to `history`."""
-    stores = [BlobStore(node.blob_directory) for node in nodes]
+    """Append each version's survivor set, lost blobs and accuracy to one job's `history`."""
+    stores = [BlobStore(node.get_job_directory(scenario.selected_job) / "blobs") for node in nodes]
     _audit_blobs(history, stores)
     audits = {audit.version: audit for audit in history.list_events(events.VersionAudited)}
     value_count = scenario.model.parameters * sum(len(audit.survivors) for audit in audits.values())

@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
-import math
 import time
-from collections.abc import Callable, Coroutine
+from collections import deque
+from collections.abc import Callable, Coroutine, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -14,21 +14,20 @@ from secagg.administration.provisioning.federation import Federation
 from secagg.administration.queries.client import ClusterClient
 from secagg.configuration import Genesis
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.membership import verify_roster
-from secagg.protocol.operations import AttemptRecord, ChangeSettings
+from secagg.protocol.membership import Policy, verify_roster
+from secagg.protocol.operations import ChangeSettings
+from secagg.protocol.settings import Settings
 from secagg.protocol.wire import compute_digest, decode
-from secagg.simulation.attempt_plan import AttemptPlan
-from secagg.simulation.fault_gates import PendingFaults, SiteGate
 from secagg.simulation.fault_injector import FaultInjector
+from secagg.simulation.job_director import Absences, DirectorServices, JobDirector
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
+from secagg.simulation.provisioning import provision_job
 from secagg.simulation.records import history as events
 from secagg.simulation.records.channel import (
     Channel,
-    DisarmPhase,
-    EndAttempt,
     Message,
     Permit,
     Progress,
@@ -37,16 +36,13 @@ from secagg.simulation.records.channel import (
 from secagg.simulation.records.history import History
 from secagg.simulation.site_fleet import SiteFleet
 from secagg.simulation.usage_monitor import UsageMonitor
-from secagg.simulation.workload.population import Population
-from secagg.simulation.workload.scenario import FaultPhase, Scenario
+from secagg.simulation.workload.scenario import Scenario
 
 _POLL_SECONDS = 0.2
 _SAMPLE_INTERVAL_FRACTION, _MAX_SAMPLE_INTERVAL_SECONDS = 0.02, 1.0
 """Of the attempt's age. A usage sample scans the machine, and a status costs the leader CPU."""
 _MAX_POLLED_SITES_PER_SECOND = 3000
 """A status request makes the leader classify every sampled site."""
-_DECODE_STEP_INDEX = 2
-"""The leader's earlier steps unmask the trailer, before the vector's reveal."""
 _START_TIMEOUT_SECONDS = 120.0
 _RECOVERY_TIMEOUT_SECONDS = 60.0
 _OUTAGE_OBSERVATION_SECONDS = 5.0
@@ -73,10 +69,8 @@ class Director:
     ) -> None:
         self._scenario, self._federation, self._cluster = scenario, federation, cluster
         self._history, self._observe_event = history, observe_event
-        self._population = Population(scenario)
         node = federation.node_directories[0]
-        self._genesis = decode(node.genesis_path.read_bytes(), Genesis)
-        self._roster = verify_roster(node.config.authority_key, self._genesis.signed_roster)
+        genesis = decode(node.genesis_path.read_bytes(), Genesis)
         self._tasks = asyncio.TaskGroup()
         self._client = ClusterClient(federation.path, timeout_seconds=2.0)
         self._fleet = SiteFleet(groups, cluster, self._handle_message)
@@ -89,15 +83,26 @@ class Director:
             self._find_leader,
             self._set_lost_regions,
         )
-        self._lost_regions: frozenset[str] = frozenset()
-        self._region_lost_at = -math.inf
-        self._plans: dict[int, AttemptPlan] = {}
-        self._gates: dict[tuple[int, FaultPhase], SiteGate] = {}
-        self._publish_faults: dict[int, PendingFaults] = {}
-        self._published_attempts: set[int] = set()
+        self._absences = Absences({})
+        self._services = DirectorServices(
+            verify_roster(node.config.authority_key, genesis.signed_roster),
+            history,
+            self._fleet,
+            self._injector,
+            self._tasks,
+            self._absences,
+            self._record_event,
+            self._record_usage,
+        )
         self._leader = node.config.name
-        self._last_attempt = self._head_version = 0
-        self._last_change_time = time.time()
+        self._jobs: dict[str, JobDirector] = {}
+        self._job_clients = {DEFAULT_JOB: self._client}
+        self._add_job(scenario, federation.policy, federation.settings, genesis.manifest)
+
+    @property
+    def jobs(self) -> Mapping[str, JobDirector]:
+        """The jobs that exist, which are fewer than the scenario's if the start failed."""
+        return self._jobs
 
     async def run_scenario(
         self,
@@ -108,10 +113,6 @@ class Director:
         script: Script | None = None,
     ) -> None:
         """Every expected failure is recorded in the history instead of being raised."""
-        manifest = self._genesis.manifest
-        self._record_event(
-            events.ManifestSeen(compute_digest(manifest), decode(manifest, Manifest))
-        )
         gate_server = await asyncio.start_unix_server(self._accept_publish_step, gate_path)
         try:
             async with self._client, self._tasks:
@@ -136,37 +137,58 @@ class Director:
             self._record_event(events.RunFailed(f"faults[{index}] was never injected"))
 
     async def _start_federation(self, shares_signatures: bool) -> None:
-        """The federation starts paused, so that attempt 1 excludes the first TLS handshakes."""
+        """Every job starts paused, so that attempt 1 excludes the first TLS handshakes."""
         self._cluster.start_all_nodes()
         self._tasks.create_task(self._sample_usage())
         timeout_seconds = _START_TIMEOUT_SECONDS + self._scenario.federation.sites / 20
         try:
             async with asyncio.timeout(timeout_seconds):
-                await self._wait_for_cluster(0)
+                await self._wait_for_cluster(DEFAULT_JOB, 0)
+                await self._create_further_jobs()
                 await self._fleet.start_sites(
                     self._scenario,
-                    self._federation,
+                    {job.name: job.policy.parameters for job in self._jobs.values()},
                     self._tasks,
                     shares_signatures=shares_signatures,
                 )
-                await self._wait_for_cluster(self._population.count_stable_sites())
-                await self._injector.take_snapshots(0)
+                for job in self._jobs.values():
+                    await self._wait_for_cluster(job.name, job.population.count_stable_sites())
+                    await self._injector.take_snapshots(job.name, 0)
         except TimeoutError:
             raise SecaggError(
                 f"the replicas and sites did not all connect within {timeout_seconds:.0f} s"
             ) from None
         self._record_event(events.SitesReady())
-        self._last_change_time = time.time()
+        for job in self._jobs.values():
+            job.last_change_time = time.time()
+
+    async def _create_further_jobs(self) -> None:
+        federation = self._federation
+        async with ClusterClient(federation.path, timeout_seconds=_START_TIMEOUT_SECONDS) as client:
+            for scenario in self._scenario.list_job_scenarios()[1:]:
+                policy = await provision_job(client, federation, scenario)
+                job_client = client.select_job(scenario.selected_job)
+                settings = (await job_client.get_status()).settings
+                self._add_job(scenario, policy, settings, (await job_client.get_head()).data)
+
+    def _add_job(
+        self, scenario: Scenario, policy: Policy, settings: Settings, genesis_manifest: bytes
+    ) -> None:
+        job = JobDirector(self._services, scenario, policy, settings)
+        self._jobs[job.name] = job
+        manifest = decode(genesis_manifest, Manifest)
+        job.record_event(events.ManifestSeen(compute_digest(genesis_manifest), manifest))
 
     async def _resume_training(self) -> None:
-        settings = msgspec.structs.replace(self._federation.settings, paused=False)
         async with ClusterClient(self._federation.path) as client:
-            await client.send_command(ChangeSettings(settings))
+            for job in self._jobs.values():
+                settings = msgspec.structs.replace(job.settings, paused=False)
+                await client.select_job(job.name).send_command(ChangeSettings(settings))
 
-    async def _wait_for_cluster(self, site_count: int) -> None:
+    async def _wait_for_cluster(self, job: str, site_count: int) -> None:
         while True:
             with contextlib.suppress(UnavailableError):
-                status = await self._client.get_status()
+                status = await self._get_client(job).get_status()
                 node_count = sum(node.is_connected for node in status.nodes)
                 if (
                     node_count >= len(self._cluster.nodes)
@@ -176,50 +198,66 @@ class Director:
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _follow_attempts(self) -> None:
-        scenario, round_seconds = self._scenario, self._federation.settings.round_seconds
-        longest_fault = max((fault.duration_seconds or 0 for fault in scenario.faults), default=0)
+        """Poll one job at a time, so that the leader's CPU time does not grow with their count."""
+        faults = self._scenario.faults
+        longest_fault = max((fault.duration_seconds or 0 for fault in faults), default=0)
+        round_seconds = max(job.settings.round_seconds for job in self._jobs.values())
         stall_seconds = 2 * round_seconds + longest_fault + _RECOVERY_TIMEOUT_SECONDS
-        sample_size = self._federation.policy.sample_size
-        min_poll_seconds = sample_size / _MAX_POLLED_SITES_PER_SECOND
-        reason = None
-        while (
-            self._head_version < scenario.versions and self._last_attempt < scenario.attempt_limit
-        ):
+        reasons: dict[str, str | None] = {}
+        pending_jobs = deque(self._jobs.values())
+        while pending_jobs:
+            job = pending_jobs.popleft()
             if self._injector.is_majority_lost_permanently:
                 await asyncio.sleep(_OUTAGE_OBSERVATION_SECONDS)
                 self._record_event(
                     events.RunFailed("a majority of the replicas is down permanently")
                 )
                 return
-            if time.time() - self._last_change_time > stall_seconds:
-                message = f"no attempt ended for {stall_seconds:.0f} s; last status: {reason}"
-                self._record_event(events.RunFailed(message))
+            if time.time() - job.last_change_time > stall_seconds:
+                self._record_event(
+                    events.RunFailed(
+                        f"no attempt{format_job_suffix(job.name)} ended for {stall_seconds:.0f} s; "
+                        f"last status: {reasons.get(job.name)}"
+                    )
+                )
                 return
+            min_poll_seconds = job.policy.sample_size / _MAX_POLLED_SITES_PER_SECOND
             await asyncio.sleep(max(min_poll_seconds, self._get_sample_interval()))
             try:
-                reason = await self._poll_status()
+                reasons[job.name] = await self._poll_status(job)
             except UnavailableError as error:
-                reason = str(error)
+                reasons[job.name] = str(error)
+            if not job.is_finished:
+                pending_jobs.append(job)
 
-    async def _poll_status(self) -> str | None:
-        status = await self._client.get_status()
+    def _get_client(self, job: str) -> ClusterClient:
+        """Each client remembers the replica that answered last, so it is kept."""
+        if job not in self._job_clients:
+            self._job_clients[job] = self._client.select_job(job)
+        return self._job_clients[job]
+
+    async def _poll_status(self, job: JobDirector) -> str | None:
+        client = self._get_client(job.name)
+        status = await client.get_status()
         self._leader = status.leader
-        if status.last_attempt and status.last_attempt.attempt > self._last_attempt:
+        if status.last_attempt and status.last_attempt.attempt > job.last_attempt:
             records = [status.last_attempt]
-            if status.last_attempt.attempt > self._last_attempt + 1:
-                records = await self._client.list_attempts(self._last_attempt + 1)
+            if status.last_attempt.attempt > job.last_attempt + 1:
+                records = await client.list_attempts(job.last_attempt + 1)
             for record in records:
-                self._end_attempt(record)
+                job.end_attempt(record)
         return status.waiting_reason or repr(status.attempt)
 
     async def _finish_run(self, idle_seconds: float) -> None:
-        """Wait until a site has read the head, stop the sites and list the version chain."""
+        """Wait until a site has read each head, stop the sites and list the version chains."""
         deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
-        while max([0, *self._history.get_manifests()]) < self._head_version:
-            if time.monotonic() > deadline:
-                self._record_event(events.RunFailed(f"no site read version {self._head_version}"))
-                break
-            await asyncio.sleep(_POLL_SECONDS)
+        for job in self._jobs.values():
+            while job.read_version < job.head_version:
+                if time.monotonic() > deadline:
+                    message = f"no site read version {job.head_version}"
+                    self._record_event(events.RunFailed(message + format_job_suffix(job.name)))
+                    break
+                await asyncio.sleep(_POLL_SECONDS)
         if idle_seconds:
             await asyncio.sleep(idle_seconds / 2)  # Dropped sites reconnect, and nodes prune.
             start_time = time.time()
@@ -227,18 +265,23 @@ class Director:
             self._record_event(events.IdlePeriodEnded(start_time))
         await self._record_usage()
         await self._fleet.stop_sites()
-        if not self._injector.has_majority:
-            return
-        self._client.timeout_seconds = _RECOVERY_TIMEOUT_SECONDS
+        if self._injector.has_majority:
+            self._client.timeout_seconds = _RECOVERY_TIMEOUT_SECONDS
+            for job in self._jobs.values():
+                await self._record_chain(job)
+
+    async def _record_chain(self, job: JobDirector) -> None:
+        client = self._client.select_job(job.name)
         try:
-            await self._client.get_status()
-            chain = await self._client.list_manifests()
+            await client.get_status()
+            chain = await client.list_manifests()
         except (UnavailableError, ProtocolError) as error:
-            self._record_event(events.RunFailed(f"cannot list the version chain: {error}"))
+            message = f"cannot list the version chain{format_job_suffix(job.name)}: {error}"
+            self._record_event(events.RunFailed(message))
             return
-        self._record_event(events.ChainListed(tuple(item.digest for item in chain)))
+        job.record_event(events.ChainListed(tuple(item.digest for item in chain)))
         for item in chain:
-            self._record_event(events.ManifestSeen(item.digest, item.manifest))
+            job.record_event(events.ManifestSeen(item.digest, item.manifest))
 
     async def _find_leader(self) -> str:
         """Wait for an election if an earlier fault caused one. Without a majority none can end."""
@@ -259,7 +302,8 @@ class Director:
             await asyncio.sleep(self._get_sample_interval())
 
     def _get_sample_interval(self) -> float:
-        seconds = _SAMPLE_INTERVAL_FRACTION * (time.time() - self._last_change_time)
+        last_change_time = max(job.last_change_time for job in self._jobs.values())
+        seconds = _SAMPLE_INTERVAL_FRACTION * (time.time() - last_change_time)
         return min(max(seconds, _POLL_SECONDS), _MAX_SAMPLE_INTERVAL_SECONDS)
 
     async def _record_usage(self) -> None:
@@ -271,72 +315,29 @@ class Director:
 
     def _handle_message(self, channel: Channel, message: Message) -> None:
         if isinstance(message, Progress):
-            self._gates[message.attempt, message.phase].submit_report(
+            self._jobs[message.job].submit_progress(
                 message, lambda: channel.send_message(Permit(message.request_id))
             )
-        elif isinstance(message, events.RunStarted):
-            self._plan_attempt(message)
         elif isinstance(message, events.Event):
-            self._record_event(message)
-            if isinstance(message, events.ManifestSeen) and message.manifest.evidence:
-                self._observe_publication(message.manifest.evidence.attempt)
-
-    def _plan_attempt(self, event: events.RunStarted) -> None:
-        context = RunContext(event.descriptor, self._federation.policy, self._roster)
-        attempt = context.descriptor.attempt
-        if attempt in self._plans:
-            return
-        parameter_count = self._scenario.model.parameters
-        plan = AttemptPlan(context, self._population, self._federation.settings, parameter_count)
-        self._record_event(
-            events.AttemptPlanned(attempt, tuple(context.sample), plan.is_feasible())
-        )
-        self._plans[attempt] = plan
-        self._record_lost_sites(attempt)
-        for phase in {fault.phase for fault in self._scenario.faults if fault.attempt == attempt}:
-            faults = PendingFaults(
-                {
-                    index: fault.progress
-                    for index, fault in enumerate(self._scenario.faults)
-                    if (fault.attempt, fault.phase) == (attempt, phase)
-                }
-            )
-            if phase == "publish":
-                self._publish_faults[attempt] = faults
-            else:
-                gate = SiteGate(plan.create_progress(phase), faults)
-                self._gates[attempt, phase] = gate
-                self._tasks.create_task(self._run_gate(attempt, phase, gate))
+            self._jobs[message.job].handle_event(message)
+        if isinstance(message, events.SiteReturned):
+            self._absences.dropped_sites.pop(message.site, None)
+        elif isinstance(message, events.SiteDropped):
+            self._absences.dropped_sites[message.site] = message.job
+            for job in self._jobs.values():
+                if job.name != message.job:
+                    job.record_absent_sites([message.site])
 
     def _set_lost_regions(self, names: frozenset[str]) -> None:
-        if names == self._lost_regions:
+        absences = self._absences
+        if names == absences.lost_regions:
             return
         self._fleet.broadcast_message(SetLostRegions(names))
-        if names - self._lost_regions:
-            self._region_lost_at = time.monotonic()
-        self._lost_regions = names
-        if (attempt := max(self._plans, default=0)) not in self._published_attempts:
-            self._record_lost_sites(attempt)
-
-    def _record_lost_sites(self, attempt: int) -> None:
-        """Lost sites excuse an abort only if the leader drew them before it could notice."""
-        plan = self._plans[attempt]
-        sites = self._population.select_sites(plan.sample, self._lost_regions) - plan.lost_sites
-        plan.lost_sites |= sites
-        for site in sorted(sites):
-            self._record_event(events.SiteDropped(attempt, site))
-        notice_seconds = 2 * self._federation.settings.liveness_timeout_seconds
-        if sites and time.monotonic() < self._region_lost_at + notice_seconds:
-            uploads = self._history.list_events(events.UploadCommitted)
-            is_feasible = plan.is_feasible({item.site for item in uploads if item.run == plan.run})
-            self._record_event(events.AttemptPlanned(attempt, tuple(plan.sample), is_feasible))
-
-    async def _run_gate(self, attempt: int, phase: FaultPhase, gate: SiteGate) -> None:
-        async def inject(indexes: list[int], progress: float) -> None:
-            await self._injector.inject_faults(indexes, progress, self._plans[attempt].base_version)
-
-        await gate.inject_faults(inject)
-        self._fleet.broadcast_message(DisarmPhase(attempt, phase))
+        if names - absences.lost_regions:
+            absences.region_lost_at = time.monotonic()
+        absences.lost_regions = names
+        for job in self._jobs.values():
+            job.record_lost_regions()
 
     def _accept_publish_step(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -347,41 +348,6 @@ class Director:
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(ConnectionError):
-            if not (line := await reader.readline()):
-                return
-            attempt, step_index, step_count = map(int, line.split())
-            if step_index == _DECODE_STEP_INDEX:
-                self._record_event(events.PhaseStarted(attempt, "publish"))
-            if step_index == step_count:
-                self._observe_publication(attempt)
-            faults = self._publish_faults.get(attempt, PendingFaults({}))
-            while (progress := faults.next_progress) is not None:
-                if step_index < math.floor(progress * step_count + 1e-9):
-                    break
-                await self._injector.inject_faults(
-                    faults.pop_next_indexes(),
-                    step_index / step_count,
-                    self._plans[attempt].base_version,
-                )
-
-    def _observe_publication(self, attempt: int) -> None:
-        if attempt in self._published_attempts or attempt not in self._plans:
-            return
-        self._published_attempts.add(attempt)
-        self._injector.record_blobs(attempt)
-        self._record_event(events.PublicationObserved(attempt))
-        self._fleet.broadcast_message(EndAttempt(attempt))
-        self._tasks.create_task(self._record_usage())
-        self._tasks.create_task(
-            self._injector.take_snapshots(self._plans[attempt].base_version + 1)
-        )
-
-    def _end_attempt(self, record: AttemptRecord) -> None:
-        if not self._last_attempt < record.attempt <= self._scenario.attempt_limit:
-            return
-        self._last_attempt, self._last_change_time = record.attempt, time.time()
-        if record.version:
-            self._head_version = record.version
-            self._observe_publication(record.attempt)
-        self._fleet.broadcast_message(EndAttempt(record.attempt))
-        self._record_event(events.AttemptEnded(record))
+            if line := await reader.readline():
+                job, *numbers = line.decode().split()
+                await self._jobs[job].hold_publish_step(*map(int, numbers))

@@ -49,6 +49,11 @@ class SiteGate:
         self._has_report.set()
         self._permit_requests()
 
+    def remove_site(self, site: int) -> None:
+        self._progress.remove_site(site)
+        self._has_report.set()
+        self._permit_requests()
+
     async def inject_faults(self, inject: InjectFaults) -> None:
         """Return after the last fault. From then on, every request is permitted."""
         while (target := self._faults.next_progress) is not None:

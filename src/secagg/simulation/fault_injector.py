@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 
 import psutil
@@ -34,8 +35,11 @@ class FaultInjector:
         self._lock = asyncio.Lock()
         self._active_targets: dict[int, tuple[str, ...]] = {}
         self._hung_processes: dict[int, list[psutil.Process]] = {}
-        self._snapshot_versions: dict[str, list[int]] = {name: [] for name in cluster.nodes}
+        self._snapshot_versions: dict[tuple[str, str], list[int]] = defaultdict(list)
+        """By replica and job."""
         self.pending_indexes = set(range(len(scenario.faults)))
+        self.newest_attempts: dict[str, int] = {}
+        """By job. Their blobs are listed before a disk is lost, for the check of P1."""
 
     @property
     def has_majority(self) -> bool:
@@ -55,22 +59,23 @@ class FaultInjector:
     def is_unavailable(self, name: str) -> bool:
         return name in self._list_faulty_replicas(*_DISABLING_ACTIONS)
 
-    def record_blobs(self, attempt: int) -> None:
+    def record_blobs(self, job: str, attempt: int) -> None:
         for name in self._cluster.nodes:
-            digests = self._cluster.list_blob_digests(name, attempt)
-            self._record_event(events.BlobsListed(attempt, name, digests))
+            digests = self._cluster.list_blob_digests(name, attempt, job)
+            self._record_event(events.BlobsListed(attempt, name, digests, job=job))
 
-    async def take_snapshots(self, head_version: int) -> None:
-        """Save every disk as it is at `head_version`, if a later rollback may need it."""
+    async def take_snapshots(self, job: str, head_version: int) -> None:
+        """Save every disk as it is at `head_version`, if a later rollback in `job` may need it."""
         async with self._lock:
             faults = [self._scenario.faults[index] for index in self.pending_indexes]
-            if not any(fault.action == "rollback" for fault in faults):
+            if not any(fault.action == "rollback" and fault.job == job for fault in faults):
                 return
-            for name, versions in self._snapshot_versions.items():
-                await asyncio.to_thread(self._cluster.snapshot_node, name, str(head_version))
+            for name in self._cluster.nodes:
+                versions = self._snapshot_versions[name, job]
+                await asyncio.to_thread(self._cluster.snapshot_node, name, f"{job}-{head_version}")
                 versions.append(head_version)
                 if len(versions) > 3:
-                    self._cluster.delete_snapshot(name, str(versions.pop(0)))
+                    self._cluster.delete_snapshot(name, f"{job}-{versions.pop(0)}")
 
     async def inject_faults(self, indexes: list[int], progress: float, base_version: int) -> None:
         leader = await self._find_leader()
@@ -181,16 +186,19 @@ class FaultInjector:
         fault = self._scenario.faults[index]
         if not fault.loses_data:
             return
-        self.record_blobs(fault.attempt)
+        for job, attempt in self.newest_attempts.items():
+            self.record_blobs(job, attempt)
         for name in self._active_targets[index]:
             if fault.action == "wipe":
                 await asyncio.to_thread(self._cluster.wipe_node, name)
             else:
-                versions = self._snapshot_versions[name]
+                versions = self._snapshot_versions[name, fault.job]
                 version = max(
                     (item for item in versions if item < base_version), default=versions[0]
                 )
-                await asyncio.to_thread(self._cluster.roll_back_node, name, str(version))
+                await asyncio.to_thread(
+                    self._cluster.roll_back_node, name, f"{fault.job}-{version}"
+                )
 
     async def _end_fault(self, index: int, duration_seconds: float) -> None:
         await asyncio.sleep(duration_seconds)

@@ -46,10 +46,14 @@ class FleetSize:
 
 def plan_fleet(scenario: Scenario, limits: MachineLimits) -> FleetSize:
     """A host can use about one core. Raises ConfigurationError if the scenario cannot fit."""
-    site_count, sample_size = scenario.federation.sites, scenario.merge_settings()["sample_size"]
+    site_count, sample_size = scenario.federation.sites, _sum_sample_sizes(scenario)
+    value_count = sum(
+        job.merge_settings()["sample_size"] * job.model.parameters
+        for job in scenario.list_job_scenarios()
+    )
     _validate_descriptor_limit(scenario, limits)
     max_sites = (limits.descriptor_count - _RESERVED_DESCRIPTOR_COUNT) // _DESCRIPTORS_PER_SITE
-    demand = max(site_count / 100, sample_size / 16, sample_size * scenario.model.parameters / 4e7)
+    demand = max(site_count / 100, sample_size / 16, value_count / 4e7)
     host_count = max(
         min(math.ceil(demand), limits.core_count, site_count),
         math.ceil(site_count / min(max_sites, _MAX_SITES_PER_HOST)),
@@ -67,6 +71,10 @@ def plan_fleet(scenario: Scenario, limits: MachineLimits) -> FleetSize:
     )
 
 
+def _sum_sample_sizes(scenario: Scenario) -> int:
+    return sum(job.merge_settings()["sample_size"] for job in scenario.list_job_scenarios())
+
+
 def _validate_descriptor_limit(scenario: Scenario, limits: MachineLimits) -> None:
     """After a fault, the workers of a bare majority hold every connection."""
     settings, federation = scenario.merge_settings(), scenario.federation
@@ -74,7 +82,7 @@ def _validate_descriptor_limit(scenario: Scenario, limits: MachineLimits) -> Non
     worker_count = settings.get("worker_count") or get_max_worker_count(
         limits.core_count, federation.replicas
     )
-    connection_count = federation.sites + 3 * settings["sample_size"]
+    connection_count = federation.sites + 3 * _sum_sample_sizes(scenario)
     required_count = _RESERVED_DESCRIPTOR_COUNT + max(
         math.ceil(connection_count / (node_count * worker_count)), _DESCRIPTORS_PER_SITE
     )

@@ -12,7 +12,8 @@ class PhaseProgress:
         A site that has not started is assumed to send as much as the first site of its group, or
         `default_size`. `max_total` is the amount at which the phase closes early.
         """
-        self._groups, self._default_size, self._max_total = groups, default_size, max_total
+        self._groups = dict(groups)
+        self._default_size, self._max_total = default_size, max_total
         self._group_sizes: dict[int, int] = {}
         self._unstarted_counts: dict[int, int] = {}
         for group in groups.values():
@@ -46,6 +47,15 @@ class PhaseProgress:
             if report.requested:
                 self._group_sizes.setdefault(group, report.size)
         self._set_amounts(report.site, report.size, report.done, report.done)
+
+    def remove_site(self, site: int) -> None:
+        """Expect no further work from `site`. Its finished work still counts."""
+        if site in self._amounts:
+            done = self._amounts[site][1]
+            self._set_amounts(site, done, done, done)
+        elif site in self._groups:
+            self._unstarted_counts[self._groups[site]] -= 1
+        self._groups.pop(site, None)
 
     def try_permit(self, request: Progress, max_fraction: float) -> bool:
         """Permit a recorded request unless it would take the phase beyond `max_fraction`."""

@@ -9,20 +9,20 @@ from typing import Any
 
 import msgspec
 
-from secagg.administration.provisioning.federation import Federation, RosterRow, create_federation
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.simulation.audit import audit_versions
 from secagg.simulation.director import Director, Script
+from secagg.simulation.job_director import JobDirector
 from secagg.simulation.machine_limits import MachineLimits, plan_fleet
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.nodes.replica_paths import create_replica_paths
+from secagg.simulation.provisioning import count_parameters, provision_federation
 from secagg.simulation.records.checker import Limits, check_history, select_accuracy_floor
+from secagg.simulation.records.combined_report import combine_reports
 from secagg.simulation.records.history import Event, History, StorageMeasured
 from secagg.simulation.records.report import build_report
-from secagg.simulation.workload.frozen_part import create_frozen_tensors
-from secagg.simulation.workload.population import Population, format_site_id
 from secagg.simulation.workload.scenario import Scenario
-from secagg.simulation.workload.update_sources import create_update_source
 
 _LOG_TAIL_LINE_COUNT = 20
 
@@ -45,7 +45,7 @@ async def run_simulation(
         directory = groups.temporary_directory
         if log_directory:
             cleanup.callback(_save_logs, directory, history, log_directory)
-        federation, parameter_count = _provision_federation(scenario, directory)
+        federation = provision_federation(scenario, directory)
         gate_path = directory / "gate"
         with LocalCluster(
             federation.path,
@@ -63,16 +63,14 @@ async def run_simulation(
                 idle_seconds=idle_seconds,
                 script=script,
             )
-        history.append_event(StorageMeasured(cluster.measure_stored_bytes()))
-        await audit_versions(history, scenario, federation.node_directories, groups)
-        settings = federation.settings
-        limits = Limits(
-            scenario.federation.replicas,
-            federation.policy.min_survivors,
-            settings.round_seconds + settings.liveness_timeout_seconds,
-            select_accuracy_floor(scenario, settings.round_seconds),
-        )
-        report = build_report(scenario, parameter_count, history, check_history(history, limits))
+        reports = {}
+        for job_scenario in scenario.list_job_scenarios():
+            if job := director.jobs.get(job_scenario.selected_job):
+                await _audit_job(job_scenario, history, cluster, groups)
+                reports[job.name] = _check_job(job_scenario, job, history, directory)
+        report = reports[DEFAULT_JOB]
+        if scenario.jobs:
+            report = combine_reports(reports, history, federation.settings.round_seconds)
         if not report["passed"]:
             report["log_tails"] = {
                 path.name: path.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINE_COUNT:]
@@ -81,23 +79,31 @@ async def run_simulation(
         return report
 
 
-def _provision_federation(scenario: Scenario, directory: Path) -> tuple[Federation, int]:
-    """Return the paused federation and the parameter count of its model."""
-    model = create_update_source(scenario, directory).create_initial_model()
-    frozen_tensors = create_frozen_tensors(scenario)
-    rows = [
-        RosterRow(format_site_id(index), f"organization-{organization}")
-        for index, organization in enumerate(Population(scenario).organizations)
-    ]
-    federation = create_federation(
-        directory / "federation",
-        model | frozen_tensors,
-        rows,
-        frozen_patterns=list(frozen_tensors),
-        replica_count=scenario.federation.replicas,
-        settings={**scenario.merge_settings(), "max_versions": scenario.versions, "paused": True},
+async def _audit_job(
+    scenario: Scenario, history: History, cluster: LocalCluster, groups: ProcessGroups
+) -> None:
+    """Append what the stopped replicas store of the scenario's selected job to `history`."""
+    job = scenario.selected_job
+    job_history = history.select_job(job)
+    recorded_count = len(job_history.events)
+    job_history.append_event(StorageMeasured(cluster.measure_stored_bytes(job)))
+    await audit_versions(job_history, scenario, list(cluster.nodes.values()), groups)
+    for event in job_history.events[recorded_count:]:
+        history.append_event(msgspec.structs.replace(event, job=job))
+
+
+def _check_job(
+    scenario: Scenario, job: JobDirector, history: History, work_directory: Path
+) -> dict[str, Any]:
+    settings, job_history = job.settings, history.select_job(job.name)
+    limits = Limits(
+        scenario.federation.replicas,
+        job.policy.min_survivors,
+        settings.round_seconds + settings.liveness_timeout_seconds,
+        select_accuracy_floor(scenario, settings.round_seconds),
     )
-    return federation, sum(tensor.size for tensor in model.values())
+    parameter_count = count_parameters(scenario, work_directory)
+    return build_report(scenario, parameter_count, job_history, check_history(job_history, limits))
 
 
 def _list_logs(directory: Path) -> list[Path]:

@@ -3,8 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
-from secagg.administration.provisioning.federation import Federation
 from secagg.errors import SecaggError
+from secagg.protocol.parameters import Parameters
 from secagg.simulation.machine_limits import FleetSize, MachineLimits, plan_fleet
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
@@ -42,7 +42,7 @@ class SiteFleet:
     async def start_sites(
         self,
         scenario: Scenario,
-        federation: Federation,
+        parameters_by_job: dict[str, Parameters],
         tasks: asyncio.TaskGroup,
         *,
         shares_signatures: bool,
@@ -61,7 +61,7 @@ class SiteFleet:
                     scenario,
                     str(directory),
                     tuple(range(index, scenario.federation.sites, host_count)),
-                    federation.policy.parameters,
+                    parameters_by_job,
                     proxy_ports[index % len(proxy_ports)],
                     shares_signatures,
                 )

@@ -19,7 +19,8 @@ async def wait_at_gate(gate_path: str, run: RunView, step: str) -> None:
     with contextlib.suppress(OSError):
         reader, writer = await asyncio.open_unix_connection(gate_path)
         with contextlib.closing(writer):
-            writer.write(f"{run.attempt.number} {_STEPS.index(step)} {len(_STEPS) - 1}\n".encode())
+            job, attempt = run.context.policy.job, run.attempt.number
+            writer.write(f"{job} {attempt} {_STEPS.index(step)} {len(_STEPS) - 1}\n".encode())
             await reader.read()
 
 

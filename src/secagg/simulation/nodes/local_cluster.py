@@ -25,6 +25,7 @@ from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
 from secagg.configuration import NodeDirectory, Ports, encode_config
 from secagg.errors import SecaggError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.simulation.nodes import fsync_delay
 from secagg.simulation.nodes.partition_proxy import PartitionProxy
 from secagg.simulation.nodes.process_groups import ProcessGroups, signal_group
@@ -240,19 +241,23 @@ class LocalCluster:
         """Return the supervisor's process ID, which is also the node's process group ID."""
         return self._processes[name].pid
 
-    def list_blob_digests(self, name: str, attempt: int) -> frozenset[bytes]:
+    def list_blob_digests(
+        self, name: str, attempt: int, job: str = DEFAULT_JOB
+    ) -> frozenset[bytes]:
         digests = set()
         with contextlib.suppress(FileNotFoundError):
-            for file_name in os.listdir(self.nodes[name].blob_directory / str(attempt)):
+            for file_name in os.listdir(
+                self.nodes[name].get_job_directory(job) / "blobs" / str(attempt)
+            ):
                 with contextlib.suppress(ValueError):  # A temporary or corrupt file.
                     digests.add(bytes.fromhex(file_name))
         return frozenset(digests)
 
-    def measure_stored_bytes(self) -> dict[int, int]:
+    def measure_stored_bytes(self, job: str = DEFAULT_JOB) -> dict[int, int]:
         """Return the most that a node stores of each attempt. No node may be running."""
         sizes: dict[int, int] = {}
         for node in self.nodes.values():
-            for directory in node.blob_directory.glob("[0-9]*/"):
+            for directory in node.get_job_directory(job).glob("blobs/[0-9]*/"):
                 size = sum(path.stat().st_size for path in directory.iterdir())
                 sizes[int(directory.name)] = max(size, sizes.get(int(directory.name), 0))
         return sizes

@@ -10,6 +10,7 @@ from typing import Self, Union
 
 import msgspec
 
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.parameters import Parameters
 from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.records.history import Event
@@ -37,7 +38,7 @@ class StartSites(_Message, frozen=True):
     scenario: Scenario
     work_directory: str
     site_indexes: tuple[int, ...]
-    parameters: Parameters
+    parameters_by_job: dict[str, Parameters]
     proxy_ports: tuple[int, ...]
     shares_signatures: bool
 
@@ -64,6 +65,7 @@ class Progress(_Message, frozen=True):
     requested: int = 0
     """If not 0, the site waits for a `Permit` before it continues to this amount."""
     request_id: int = 0
+    job: str = DEFAULT_JOB
 
 
 class Permit(_Message, frozen=True):
@@ -75,10 +77,12 @@ class DisarmPhase(_Message, frozen=True):
 
     attempt: int
     phase: FaultPhase
+    job: str
 
 
 class EndAttempt(_Message, frozen=True):
     attempt: int
+    job: str = DEFAULT_JOB
 
 
 class SetLostRegions(_Message, frozen=True):

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AttemptRecord
 from secagg.simulation.workload.scenario import FaultPhase
@@ -18,6 +19,8 @@ from secagg.simulation.workload.scenario import FaultPhase
 
 class Event(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     time: float = msgspec.field(default_factory=time.time)
+    job: str = DEFAULT_JOB
+    """It has no meaning in the events of `_SHARED_EVENT_TYPES`."""
 
 
 class RunStarted(Event, frozen=True):
@@ -33,6 +36,12 @@ class PhaseStarted(Event, frozen=True):
 
 class SiteDropped(Event, frozen=True):
     attempt: int
+    site: int
+
+
+class SiteReturned(Event, frozen=True):
+    """A site that had dropped out has connected again."""
+
     site: int
 
 
@@ -211,6 +220,9 @@ class StorageMeasured(Event, frozen=True):
     sizes_by_attempt: dict[int, int]
 
 
+_SHARED_EVENT_TYPES = (FaultInjected, FaultEnded, UsageSampled, SitesReady, IdlePeriodEnded)
+"""These describe the whole federation, so they are part of every job's history."""
+
 EventT = TypeVar("EventT", bound=Event)
 
 
@@ -227,6 +239,14 @@ class History:
 
     def list_events(self, event_type: type[EventT]) -> list[EventT]:
         return self._events_by_type[event_type]
+
+    def select_job(self, job: str) -> "History":
+        """Return a copy with the events of `job`. Attempts and versions are numbered by job."""
+        return History(
+            event
+            for event in self.events
+            if event.job == job or isinstance(event, _SHARED_EVENT_TYPES)
+        )
 
     def list_records(self) -> list[AttemptRecord]:
         return [event.record for event in self.list_events(AttemptEnded)]

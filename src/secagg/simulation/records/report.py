@@ -66,6 +66,7 @@ def _group_by_attempt(items: Iterable[AttemptEventT]) -> dict[int, list[AttemptE
 class _AttemptReporter:
     def __init__(self, scenario: Scenario, parameter_count: int, history: History) -> None:
         self._link_count, self._parameter_count = len(scenario.links) or 1, parameter_count
+        self._is_alone = not scenario.jobs
         self._population, list_events = Population(scenario), history.list_events
         self._samples = {item.attempt: item.sample for item in list_events(events.AttemptPlanned)}
         self._audits = {item.attempt: item for item in list_events(events.VersionAudited)}
@@ -132,7 +133,8 @@ class _AttemptReporter:
                 (item.sizes_by_attempt.get(record.attempt, 0) for item in self._storage_events),
                 default=None,
             ),
-            **self.usage.describe_attempt(record, start_time, end_time),
+            # The usage of several jobs cannot be separated; their report has it by period.
+            **(self.usage.describe_attempt(record, start_time, end_time) if self._is_alone else {}),
             **self._describe_transfers(record.attempt, audit.survivors if audit else sample),
         }
 

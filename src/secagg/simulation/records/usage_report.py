@@ -12,6 +12,11 @@ _MIN_MEASURED_SECONDS = 2.0
 """CPU time is counted in ticks, so a rate over a shorter time is noise."""
 
 
+def get_peak_window_seconds(round_seconds: float) -> float:
+    """Return the time over which a peak rate is averaged: 10 s in a round of 600 s."""
+    return max(round_seconds / 60, 1.0)
+
+
 class UsageReporter:
     def __init__(self, history: History) -> None:
         self._history = history
@@ -56,6 +61,39 @@ class UsageReporter:
             "bytes_into_replicas": bytes_from_sites + peer_bytes,
             "bytes_out_of_replicas": bytes_to_sites + peer_bytes,
         }
+
+    def describe_period(
+        self, start_time: float, end_time: float, window_seconds: float
+    ) -> dict[str, Any]:
+        """Return the totals of all jobs. `window_seconds` is the length of a peak."""
+        start, stop = np.searchsorted(self._columns["time"], (start_time, end_time))
+        samples = slice(max(start - 1, 0), stop + 1)
+        fields: dict[str, Any] = {"seconds": end_time - start_time}
+        for name in ("coordinator_cpu_seconds", "site_cpu_seconds", "simulator_cpu_seconds"):
+            fields[name] = self._measure_increase(name, start_time, end_time)
+        for name in ("rss", "anonymous"):
+            peak_bytes = self._columns[f"coordinator_{name}_bytes"][samples].max()
+            fields[f"coordinator_peak_{name}_bytes"] = int(peak_bytes)
+        for name in ("bytes_from_sites", "bytes_to_sites", "peer_bytes"):
+            fields[name] = round(self._measure_increase(name, start_time, end_time))
+        for name in ("from_sites", "to_sites"):
+            _, rate = self.find_peak(f"bytes_{name}", start_time, end_time, window_seconds)
+            fields[f"peak_mbps_{name}"] = 8e-6 * rate
+        return fields
+
+    def find_peak(
+        self, name: str, start_time: float, end_time: float, window_seconds: float
+    ) -> tuple[float, float]:
+        """Return the middle and the rate of the window in which column `name` grew the most."""
+        times, values = self._columns["time"], self._columns[name]
+        middles = np.append(times[(start_time <= times) & (times < end_time)], end_time)
+        stops = np.interp(middles + window_seconds / 2, times, values)
+        rates = (stops - np.interp(middles - window_seconds / 2, times, values)) / window_seconds
+        return float(middles[rates.argmax()]), float(rates.max())
+
+    def measure_last_rate(self, name: str, window_seconds: float) -> float:
+        end_time = self._columns["time"][-1]
+        return self._measure_increase(name, end_time - window_seconds, end_time) / window_seconds
 
     def _measure_increase(self, name: str, start_time: float, end_time: float) -> float:
         start, end = np.interp((start_time, end_time), self._columns["time"], self._columns[name])

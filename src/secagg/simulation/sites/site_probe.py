@@ -70,25 +70,50 @@ class RunPlan:
 
 
 class Host(Protocol):
+    """One job in a site process."""
+
+    job: str
     ended_attempt: int
 
     def get_plan(self, descriptor: bytes) -> RunPlan: ...
     def record_event(self, event: events.Event | Progress) -> None: ...
     def count_traffic(self, downloaded_bytes: int, uploaded_bytes: int) -> None: ...
-    def record_connection(self, site: int) -> None: ...
     def record_manifest(self, manifest: Manifest, manifest_digest: bytes) -> None: ...
     def share_roster(self, path: Path, digest: bytes) -> None: ...
     async def request_permit(self, progress: Progress) -> None: ...
 
 
-class SiteProbe(SiteObserver):
-    """Observes one agent. A site that returns gets a new agent and a new probe."""
+class AgentState:
+    """What the jobs of one agent share. A site that returns gets a new agent and a new state."""
 
-    def __init__(self, host: Host, site: int, link: Link | None) -> None:
-        self._host, self._site = host, site
+    def __init__(self, site: int, link: Link | None) -> None:
+        self.site = site
         self.sockets = SiteSockets(link)
-        self.dropped: asyncio.Future[tuple[int, Dropout] | None] = asyncio.Future()
-        """The attempt and its dropout, or None if the site was lost with its region."""
+        self.connected = asyncio.Event()
+        self.dropped: asyncio.Future[tuple[str, int, Dropout] | None] = asyncio.Future()
+        """The job, its attempt and the dropout, or None if the site was lost with its region."""
+        self._sampling_jobs: set[str] = set()
+
+    def record_sampling(self, job: str, *, is_sampled: bool) -> None:
+        if is_sampled:
+            self._sampling_jobs.add(job)
+        else:
+            self._sampling_jobs.discard(job)
+        self.sockets.is_urgent = bool(self._sampling_jobs)
+
+    def lose_region(self) -> None:
+        if not self.dropped.done():
+            self.sockets.drop_connections(is_silent=True)
+            self.dropped.set_result(None)
+
+
+class SiteProbe(SiteObserver):
+    """Observes one job of one agent. A dropout in that job ends the whole agent."""
+
+    def __init__(self, host: Host, agent: AgentState) -> None:
+        self._host = host
+        self._agent = agent
+        self._site = agent.site
         self._plan: RunPlan | None = None
         self._statement: Statement | None = None
         self._upload_state = messages.UploadState.PENDING
@@ -99,10 +124,10 @@ class SiteProbe(SiteObserver):
         self._downloaded_bytes = self._uploaded_bytes = 0
 
     def on_connected(self, node_name: str) -> None:
-        self._host.record_connection(self._site)
+        self._agent.connected.set()
 
     def on_received(self, message: messages.NodeMessage) -> None:
-        if self.dropped.done():
+        if self._agent.dropped.done():
             return
         if isinstance(message, messages.KeysRequest):
             self._enter_run(self._host.get_plan(message.descriptor))
@@ -196,11 +221,6 @@ class SiteProbe(SiteObserver):
         self._host.record_event(events.BuggyUpdateProduced(plan.attempt, self._site))
         return BuggyUpdate(update, bug)
 
-    def lose_region(self) -> None:
-        if not self.dropped.done():
-            self.sockets.drop_connections(is_silent=True)
-            self.dropped.set_result(None)
-
     def flush_transfers(self) -> None:
         """Charge the counted bytes to their attempt. Later bytes count towards the next one."""
         if self._charged_attempt is not None:
@@ -224,7 +244,8 @@ class SiteProbe(SiteObserver):
             self._permitted_range = range(0)
 
     def _observe_status(self, status: messages.Status) -> None:
-        plan, self.sockets.is_urgent = self._plan, status.run is not None
+        plan = self._plan
+        self._agent.record_sampling(self._host.job, is_sampled=status.run is not None)
         if plan and status.head_version > plan.base_version:
             self.flush_transfers()
         if self._charged_attempt is None and status.run is None and not status.is_in_next_sample:
@@ -257,14 +278,14 @@ class SiteProbe(SiteObserver):
 
     def _drop_out_at(self, phase: DropoutPhase) -> None:
         plan = self._plan
-        is_running = not self.dropped.done()
+        is_running = not self._agent.dropped.done()
         dropout = plan.pending_dropouts.get(self._site) if plan and is_running else None
         if plan and dropout and dropout.phase == phase and plan.attempt > self._host.ended_attempt:
             del plan.pending_dropouts[self._site]
-            self.sockets.drop_connections(is_silent=dropout.mode == "silent")
+            self._agent.sockets.drop_connections(is_silent=dropout.mode == "silent")
             self._host.record_event(events.SiteDropped(plan.attempt, self._site))
-            self.dropped.set_result((plan.attempt, dropout))
+            self._agent.dropped.set_result((self._host.job, plan.attempt, dropout))
 
     async def _block_if_dropped(self) -> None:
-        if self.dropped.done():
+        if self._agent.dropped.done():
             await wait_until_cancelled()  # The host cancels the agent.

@@ -41,10 +41,10 @@ class SparseUpdate:
 
 class ForecasterSource:
     def __init__(self, scenario: Scenario, directory: Path) -> None:
-        directory.mkdir(exist_ok=True)
+        directory.mkdir(parents=True, exist_ok=True)
         self._table, self._directory = scenario.model, directory
         self._config = ForecasterConfig.for_parameter_count(
-            scenario.model.parameters, scenario.federation.sites, scenario.seed
+            scenario.model.parameters, scenario.federation.sites, scenario.job_seed
         )
 
     def create_initial_model(self) -> dict[str, NDArray[Any]]:

@@ -14,7 +14,8 @@ from secagg.simulation.workload.scenario import Scenario
 def create_frozen_tensors(scenario: Scenario) -> dict[str, NDArray[np.float32]]:
     if not (size := scenario.model.frozen_parameters):
         return {}
-    return {"frozen": np.random.default_rng(scenario.seed).standard_normal(size, dtype=np.float32)}
+    generator = np.random.default_rng(scenario.job_seed)
+    return {"frozen": generator.standard_normal(size, dtype=np.float32)}
 
 
 def must_download_frozen_part(scenario: Scenario, site_index: int) -> bool:
@@ -26,7 +27,7 @@ def must_download_frozen_part(scenario: Scenario, site_index: int) -> bool:
 class SimulatedFrozenCache:
     """Implements `FrozenCache` for one site. It hashes every byte, and stores none.
 
-    It outlives a restart of the site, as a disk does. A scenario has only one frozen part.
+    It outlives a restart of the site, as a disk does. A job has only one frozen part.
     """
 
     def __init__(self, *, is_preloaded: bool) -> None:

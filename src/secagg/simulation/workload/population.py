@@ -33,6 +33,7 @@ class Stream(IntEnum):
     RATES = 12
     BUGS = 13
     REGIONS = 14
+    SUBSCRIBERS = 15
 
 
 def create_generator(seed: int, stream: Stream, *keys: int) -> np.random.Generator:
@@ -70,6 +71,9 @@ class Population:
             create_generator(seed, Stream.REGIONS),
             apportion_total(site_count, np.array(scenario.site_fractions or [1.0])),
         )
+        order = create_generator(scenario.job_seed, Stream.SUBSCRIBERS).permutation(site_count)
+        self.is_subscriber = order < scenario.subscriber_count
+        """For each site, whether it runs the scenario's selected job."""
 
     def get_region_name(self, site_index: int) -> str | None:
         regions = self._scenario.regions
@@ -87,8 +91,8 @@ class Population:
 
     def count_stable_sites(self) -> int:
         """Omit the sites whose links reset: of thousands, some are reconnecting at any instant."""
-        links = self._scenario.links
-        return sum(not (links and links[index].reset_seconds) for index in self.link_indexes)
+        links, indexes = self._scenario.links, self.link_indexes[self.is_subscriber]
+        return sum(not (links and links[index].reset_seconds) for index in indexes)
 
     def get_train_seconds(self, site_index: int) -> float:
         """Interpolate `train_seconds` linearly between the smallest and the largest count."""
@@ -113,7 +117,7 @@ class Population:
         dropouts: dict[int, Dropout] = {}
         for dropout in self._scenario.dropouts:
             if dropout.applies_to(attempt):
-                candidates = generator.permutation(remaining)
+                candidates = self._shuffle_sites(remaining, generator)
                 priorities = self._get_priorities(dropout, generator)[candidates]
                 candidates = candidates[np.argsort(priorities, kind="stable")]
                 count = round_to_count(dropout.fraction, len(sample))
@@ -123,7 +127,7 @@ class Population:
 
     def draw_bugs(self, base_version: int, sample: Sequence[int]) -> dict[int, Bug]:
         """Return the bug of each buggy site. A retry with the same sample gets the same sites."""
-        generator = create_generator(self._scenario.seed, Stream.BUGS, base_version)
+        generator = create_generator(self._scenario.job_seed, Stream.BUGS, base_version)
         bugs = [
             bug
             for bug in self._scenario.bugs
@@ -131,6 +135,19 @@ class Population:
             for _ in range(bug.count)
         ]
         return dict(zip(generator.permutation(sorted(sample)).tolist(), bugs, strict=False))
+
+    def _shuffle_sites(
+        self, sites: NDArray[np.int64], generator: np.random.Generator
+    ) -> NDArray[np.int64]:
+        """With several jobs, all of them use one order of the whole roster for an attempt number.
+
+        A site that vanishes leaves all its jobs. With independent orders, each job would lose its
+        own `fraction` and, in addition, the sites that the other jobs have drawn.
+        """
+        if not self._scenario.jobs:
+            return generator.permutation(sites)
+        order = generator.permutation(len(self.sample_counts))
+        return order[np.isin(order, sites)]
 
     def _get_priorities(
         self, dropout: Dropout, generator: np.random.Generator

@@ -2,16 +2,19 @@
 
 import math
 import tomllib
+import zlib
 from collections import Counter
 from pathlib import Path
 from typing import Annotated, Any, Literal, get_args
 
 import msgspec
+from msgspec.structs import replace
 
 from secagg.administration.authority.policy import MAX_DEFAULT_SAMPLE_SIZE
 from secagg.administration.settings import parse_settings
 from secagg.configuration import read_text_file
 from secagg.errors import ConfigurationError
+from secagg.protocol.jobs import DEFAULT_JOB, MAX_JOB_COUNT, JobName
 from secagg.protocol.vector.model import MAX_TENSOR_COUNT
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT
 
@@ -144,7 +147,7 @@ class Bug(_Table, frozen=True):
 
 class Fault(_Table, frozen=True):
     attempt: PositiveInt
-    phase: FaultPhase
+    phase: FaultPhase | Literal["peak"]
     action: Literal[
         "kill",
         "pause",
@@ -163,6 +166,8 @@ class Fault(_Table, frozen=True):
     mbps: Positive | None = None
     fsync_seconds: Positive | None = None
     process: Literal["etcd", "core", "worker"] | None = None
+    job: str = DEFAULT_JOB
+    """The job whose `attempt` and `phase` trigger the fault. The fault affects every job."""
 
     @property
     def is_degradation(self) -> bool:
@@ -174,7 +179,21 @@ class Fault(_Table, frozen=True):
         return self.action in ("wipe", "rollback")
 
 
+class Job(_Table, frozen=True):
+    """A job beside the default one. It inherits each value that it omits from that job."""
+
+    name: JobName
+    site_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    """Of all sites: those that run this job."""
+    model: ModelTable | None = None
+    train_seconds: tuple[NonNegative, NonNegative] | None = None
+    settings: dict[str, Any] = {}
+    bugs: tuple[Bug, ...] | None = None
+
+
 class Scenario(_Table, frozen=True):
+    """The top-level tables describe the federation, and the job `selected_job`."""
+
     versions: PositiveInt
     federation: FederationTable
     model: ModelTable
@@ -189,6 +208,43 @@ class Scenario(_Table, frozen=True):
     dropouts: tuple[Dropout, ...] = ()
     bugs: tuple[Bug, ...] = ()
     faults: tuple[Fault, ...] = ()
+    jobs: tuple[Job, ...] = ()
+    selected_job: str = DEFAULT_JOB
+    """Only `list_job_scenarios` sets this; it is not a key of the file."""
+
+    @property
+    def job_seed(self) -> int:
+        """The seed of the selected job's model, updates, bugs and subscribers."""
+        if self.selected_job == DEFAULT_JOB:
+            return self.seed
+        return self.seed + (1 + zlib.crc32(self.selected_job.encode()) << 32)
+
+    @property
+    def subscriber_count(self) -> int:
+        fractions = {job.name: job.site_fraction for job in self.jobs}
+        return round_to_count(fractions.get(self.selected_job, 1.0), self.federation.sites)
+
+    def list_job_scenarios(self) -> list["Scenario"]:
+        """Return this scenario, and a copy for each further job with that job's values."""
+        settings = self.merge_settings()
+        return [self] + [
+            replace(
+                self,
+                selected_job=job.name,
+                model=job.model or self.model,
+                bugs=self.bugs if job.bugs is None else job.bugs,
+                settings=self._inherit_settings(settings, parse_settings(job.settings)),
+                federation=replace(self.federation, sample_size=None, min_survivors=None),
+                timing=TimingTable(train_seconds=job.train_seconds or self.timing.train_seconds),
+            )
+            for job in self.jobs
+        ]
+
+    @staticmethod
+    def _inherit_settings(inherited: dict[str, Any], own: dict[str, Any]) -> dict[str, Any]:
+        """`worker_count` belongs to a node, and `min_survivors` to one sample size."""
+        omitted = ("worker_count", "min_survivors") if "sample_size" in own else ("worker_count",)
+        return {key: value for key, value in inherited.items() if key not in omitted} | own
 
     @property
     def attempt_limit(self) -> int:
@@ -278,21 +334,35 @@ def read_scenario(path: Path) -> Scenario:
 
 def parse_scenario(text: str) -> Scenario:
     try:
-        scenario = msgspec.convert(tomllib.loads(text), Scenario)
+        tables = tomllib.loads(text)
+        if "selected_job" in tables:
+            raise msgspec.ValidationError("Object contains unknown field `selected_job`")
+        scenario = msgspec.convert(tables, Scenario)
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
         raise ConfigurationError(str(error).replace("`$.", "`")) from None
+    _validate_plain_average(scenario)
     _validate_sizes(scenario)
     _validate_links(scenario)
     _validate_regions(scenario)
     _validate_dropouts(scenario)
     _validate_bugs(scenario)
     _validate_faults(scenario)
+    _validate_jobs(scenario)
     return scenario
 
 
 def _require_at_most(name: str, value: float | None, limit_name: str, limit: float) -> None:
     if value is not None and value > limit:
         raise ConfigurationError(f"{name}={value}, expected at most {limit_name}={limit}")
+
+
+def _validate_plain_average(scenario: Scenario) -> None:
+    for settings in (scenario.settings, *(job.settings for job in scenario.jobs)):
+        for key in sorted(settings.keys() & {"server_momentum", "server_learning_rate"}):
+            raise ConfigurationError(
+                f"settings.{key} is not supported in a scenario, because the oracle compares "
+                "each version with the plain average"
+            )
 
 
 def _validate_sizes(scenario: Scenario) -> None:
@@ -316,6 +386,29 @@ def _validate_sizes(scenario: Scenario) -> None:
         ("timing.train_seconds[0]", train_seconds[0], "train_seconds[1]", train_seconds[1]),
     ):
         _require_at_most(*comparison)
+
+
+def _validate_jobs(scenario: Scenario) -> None:
+    names = [DEFAULT_JOB, *(job.name for job in scenario.jobs)]
+    if len(set(names)) < len(names):
+        raise ConfigurationError(
+            f"the job names {names} repeat; the top-level tables describe the job {DEFAULT_JOB}"
+        )
+    _require_at_most("the job count", len(names), "the limit", MAX_JOB_COUNT)
+    for index, fault in enumerate(scenario.faults):
+        if fault.job not in names:
+            raise ConfigurationError(f"faults[{index}].job={fault.job!r}, expected one of {names}")
+    for index, job in enumerate(scenario.jobs):
+        try:
+            _, selected = replace(scenario, jobs=(job,)).list_job_scenarios()
+            _validate_sizes(selected)
+            _validate_bugs(selected)
+            sample_size = selected.merge_settings()["sample_size"]
+            _require_at_most("sample_size", sample_size, "subscribers", selected.subscriber_count)
+            if "worker_count" in job.settings:
+                raise ConfigurationError("settings.worker_count belongs to a node, not to a job")
+        except ConfigurationError as error:
+            raise ConfigurationError(f"jobs[{index}]: {error}") from None
 
 
 def _validate_links(scenario: Scenario) -> None:
@@ -402,6 +495,11 @@ def _validate_faults(scenario: Scenario) -> None:
         prefix = f"faults[{index}]"
         _require_at_most(f"{prefix}.attempt", fault.attempt, "max_attempts", scenario.attempt_limit)
         _validate_action_parameters(prefix, fault)
+        if fault.phase == "peak" and fault.attempt == 1:
+            raise ConfigurationError(
+                f"{prefix} has phase='peak' and attempt=1, expected at least 2, "
+                "because the previous attempt locates the peak"
+            )
         if replica_count == 1 and (
             fault.target == "follower"
             or fault.action in ("partition", "lose_region")
@@ -412,7 +510,7 @@ def _validate_faults(scenario: Scenario) -> None:
                 "another replica, but federation.replicas=1"
             )
         if fault.loses_data:
-            moment = (fault.attempt, fault.phase, fault.progress)
+            moment = (fault.job, fault.attempt, fault.phase, fault.progress)
             lost_disk_counts[moment] += (
                 1 if fault.target in ("leader", "follower") else replica_count
             )

@@ -26,12 +26,15 @@ _WEIGHT_STANDARD_DEVIATION = 0.05
 class SyntheticSource:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
-        generator = create_generator(scenario.seed, Stream.POOL)
+        generator = create_generator(scenario.job_seed, Stream.POOL)
         self._pool = generator.standard_normal(_POOL_SIZE + BLOCK_SIZE) * math.sqrt(0.5)
 
     def create_initial_model(self) -> dict[str, NDArray[np.float32]]:
         """Return tensors with log-normally distributed sizes."""
-        generator, table = create_generator(self._scenario.seed, Stream.MODEL), self._scenario.model
+        generator, table = (
+            create_generator(self._scenario.job_seed, Stream.MODEL),
+            self._scenario.model,
+        )
         tensor_count = table.tensors or min(_DEFAULT_TENSOR_COUNT, table.parameters)
         weights = generator.lognormal(sigma=1.5, size=tensor_count)
         sizes = 1 + apportion_total(table.parameters - tensor_count, weights)
@@ -44,7 +47,7 @@ class SyntheticSource:
     def create_update(
         self, model: Model, base_version: int, site_index: int, sample_count: int
     ) -> "SyntheticUpdate":
-        seed, table = self._scenario.seed, self._scenario.model
+        seed, table = self._scenario.job_seed, self._scenario.model
         low, high = np.log(table.scale_range)
         scale_generator = create_generator(seed, Stream.UPDATE_SCALES)
         scales = np.exp(scale_generator.uniform(low, high, len(model.tensors)))
