@@ -11,12 +11,13 @@ import time
 import numpy as np
 import torch
 from chronos.chronos_bolt import ChronosBoltModelForForecasting
+from network import HORIZON_DAYS
 from peft import LoraConfig, inject_adapter_in_model
 from sales import add_sales_options
 from transformers import T5Config
 from windows import load_windows
 
-from secagg.adapters.pytorch import create_trainer, save_model
+from secagg.adapters.pytorch import create_evaluator, create_trainer, save_model
 
 CONFIG_DIRECTORY = "chronos"
 LORA_RANK = 4
@@ -69,6 +70,17 @@ def get_trainer():
 
 def train(model, context):
     return get_trainer()(model, context)
+
+
+def measure_wape(module, context):
+    median_index = module.chronos_config.quantiles.index(0.5)
+    return load_windows(context.site_id, options).measure_wape(
+        lambda history, _: module(history).quantile_preds[:, median_index, :HORIZON_DAYS]
+    )
+
+
+def evaluate(model, context):
+    return create_evaluator(build_network().to(options.device), measure_wape)(model, context)
 
 
 options = parser.parse_args()

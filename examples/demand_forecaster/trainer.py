@@ -14,7 +14,7 @@ from network import (
 from sales import add_sales_options
 from windows import load_windows
 
-from secagg.adapters.pytorch import create_trainer, save_model
+from secagg.adapters.pytorch import create_evaluator, create_trainer, save_model
 
 parser = argparse.ArgumentParser(description=__doc__)
 add_sales_options(parser)
@@ -50,6 +50,19 @@ def fit(module, context):
 def train(model, context):
     module = DemandForecaster.create_for_model(model).to(options.device)
     return create_trainer(module, fit)(model, context)
+
+
+def measure_wape(module, context):
+    def forecast_demand(history, first_days):
+        log_demand, scale = module(history, first_days)
+        return scale * log_demand.exp()
+
+    return load_windows(context.site_id, options).measure_wape(forecast_demand)
+
+
+def evaluate(model, context):
+    module = DemandForecaster.create_for_model(model).to(options.device)
+    return create_evaluator(module, measure_wape)(model, context)
 
 
 if __name__ == "__main__":

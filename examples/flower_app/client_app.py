@@ -24,3 +24,12 @@ def train(message: Message, context: Context) -> Message:
     metrics = MetricRecord({"loss": float(loss), "num-examples": len(labels)})
     content = RecordDict({"arrays": ArrayRecord([weight]), "metrics": metrics})
     return Message(content, reply_to=message)
+
+
+@app.evaluate()
+def evaluate(message: Message, context: Context) -> Message:
+    features, labels = load_records(context.node_id + 1)  # Held-out records.
+    (weight,) = message.content["arrays"].to_numpy_ndarrays()
+    accuracy = float(np.mean((features @ weight > 0) == labels))
+    metrics = MetricRecord({"accuracy": accuracy, "num-examples": len(labels)})
+    return Message(RecordDict({"metrics": metrics}), reply_to=message)

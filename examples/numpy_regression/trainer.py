@@ -4,7 +4,7 @@ import functools
 
 import numpy as np
 
-from secagg import TrainResult, save_model
+from secagg import Ratio, TrainResult, save_model
 
 TRUE_WEIGHT = np.array([2.0, -1.0, 0.5])
 
@@ -23,6 +23,12 @@ def train(model, context):
         residuals = features @ model["weight"] - targets
         model["weight"] -= 0.1 * features.T @ residuals / len(targets)
     return TrainResult(model, sample_count=len(targets), metrics={"loss": np.mean(residuals**2)})
+
+
+def evaluate(model, context):
+    features, targets = load_records(f"{context.site_id}/held-out")
+    errors = np.abs(features @ model["weight"] - targets)
+    return {"wape": Ratio(errors.sum(), np.abs(targets).sum()), "records": len(targets)}
 
 
 if __name__ == "__main__":

@@ -6,7 +6,8 @@ import zlib
 import torch
 from torch import nn
 
-from secagg.adapters.pytorch import create_trainer, save_model
+from secagg import Ratio
+from secagg.adapters.pytorch import create_evaluator, create_trainer, save_model
 
 # The trial runs several sites on one machine, and their thread pools would compete for its cores.
 torch.set_num_threads(1)
@@ -36,7 +37,13 @@ def fit(module, context):
     return len(labels), {"loss": sum(losses) / len(losses)}
 
 
+def measure_accuracy(module, context):
+    points, labels = load_records(f"{context.site_id}/held-out")
+    return {"accuracy": Ratio((module(points).argmax(dim=1) == labels).sum(), len(labels))}
+
+
 train = create_trainer(network, fit)
+evaluate = create_evaluator(network, measure_accuracy)
 
 if __name__ == "__main__":
     save_model(network, "model.safetensors")

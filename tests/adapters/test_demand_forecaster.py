@@ -202,3 +202,12 @@ def test_small_copy_learns_to_forecast_another_site(tmp_path, monkeypatch):
 
     errors = [measure_error(name) for name in ("model.safetensors", "trained.safetensors")]
     assert errors[1] < 0.8 * errors[0]
+    sales.to_csv("all-sales.csv", index=False)
+    code = (
+        f"import sys; sys.path.insert(0, {str(DIRECTORY)!r}); import safetensors.numpy, secagg;"
+        "import trainer; model = safetensors.numpy.load_file('trained.safetensors');"
+        "wape = trainer.evaluate(model, secagg.TrainContext('site-1', 4, 0.0))['wape'];"
+        "print(wape.numerator / wape.denominator)"
+    )
+    wape = subprocess.check_output([sys.executable, "-c", code, "--sales=all-sales.csv"])
+    assert float(wape) == pytest.approx(errors[1], rel=1e-4)

@@ -32,7 +32,9 @@ def test_example_trains_and_logs_each_round(name, module_name, tmp_path, monkeyp
     model_path = Path("model.safetensors")
     with run_small_cluster(tmp_path / "federation", model_path, max_versions=3) as federation:
         paths, options = list_site_paths(federation), ("--trainer", "trainer:train")
-        assert "will make the deadline" in run_command("site", "check", paths[0], *options).stdout
+        check = run_command("site", "check", paths[0], *options, "--evaluator", "trainer:evaluate")
+        assert "will make the deadline" in check.stdout
+        assert "ok       evaluator" in check.stdout
         processes = [
             subprocess.Popen(
                 [*COMMAND, "site", "run", path, *options, "--until-version", "3"],

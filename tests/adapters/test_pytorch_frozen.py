@@ -118,7 +118,10 @@ def test_lora_example_trains_only_its_adapters(tmp_path, monkeypatch):
                 process.kill()
         versions = read_json_output("model", "list", federation.path)
         run_command("model", "get", federation.path, "--output", "trained.safetensors")
+        options = ["--evaluator=chronos_lora:evaluate", "--", "--sales={site_id}.csv"]
+        check = run_command("site", "check", list_site_paths(federation)[0], *options)
 
+    assert "numerator/wape" in check.stdout
     initial, trained = load_file(model_path), load_file("trained.safetensors")
     assert trained.keys() == initial.keys()
     changed_names = {name for name in initial if not np.array_equal(initial[name], trained[name])}

@@ -1,4 +1,4 @@
-"""A Flower `ClientApp`, `client_fn` or `NumPyClient` as a trainer.
+"""A Flower `ClientApp`, `client_fn` or `NumPyClient` as a trainer or an evaluator.
 
 The adapter calls the app or the client directly. It starts no part of Flower's runtime, which is
 what sends Flower's telemetry. Only an app and an `ArrayRecord` need Flower to be installed.
@@ -7,7 +7,7 @@ what sends Flower's telemetry. Only an app and an `ArrayRecord` need Flower to b
 import os
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Protocol, cast
+from typing import TYPE_CHECKING, Any, Protocol, TypeGuard, cast
 
 from numpy.typing import NDArray
 
@@ -20,8 +20,10 @@ from secagg.adapters.flower_values import (
     convert_to_arrays,
     convert_to_model,
     convert_trained_list,
+    create_evaluation_config,
     create_round_config,
     index_parameters,
+    weight_metrics,
 )
 from secagg.errors import ConfigurationError
 from secagg.protocol.vector.model import Model
@@ -55,15 +57,11 @@ def create_trainer(
     function of the round number, which is the base version plus 1. `run_config` and `node_config`
     fill an app's `Context`. `TrainContext.config` overrides entries of `config` and `run_config`.
     """
-    if callable(client) and not isinstance(client, type) and not hasattr(client, "fit"):
+    if _is_app_or_client_fn(client):
         from secagg.adapters.flower_app import create_app_trainer
 
         return create_app_trainer(client, config, run_config or {}, node_config or {})
-    numpy_client = _unwrap_client(client)
-    if run_config or node_config:
-        raise ConfigurationError(
-            "a NumPyClient has no Context for run_config or node_config; pass its client_fn"
-        )
+    numpy_client = _unwrap_client(client, has_context=bool(run_config or node_config))
 
     def train(model: dict[str, NDArray[Any]], context: TrainContext) -> TrainResult:
         base = convert_to_arrays(model)
@@ -76,6 +74,38 @@ def create_trainer(
         return TrainResult(trained, sample_count, convert_metrics(metrics))
 
     return train
+
+
+def create_evaluator(
+    client: NumPyClient | Callable[..., Any],
+    *,
+    config: ConfigSource = None,
+    run_config: Mapping[str, bool | float | int | str] | None = None,
+    node_config: Mapping[str, bool | float | int | str] | None = None,
+) -> Callable[[dict[str, NDArray[Any]], TrainContext], dict[str, Any]]:
+    """Like `create_trainer`, for Flower's `evaluate`. The round number is the model's version.
+
+    As in `FedAvg`, the loss and each numeric metric are weighted by the number of examples.
+    """
+    if _is_app_or_client_fn(client):
+        from secagg.adapters.flower_app import create_app_evaluator
+
+        return create_app_evaluator(client, config, run_config or {}, node_config or {})
+    numpy_client = _unwrap_client(client, has_context=bool(run_config or node_config))
+    method = getattr(numpy_client, "evaluate", None)
+    # Flower's base class has a method that reports no examples.
+    if method is None or getattr(method, "__module__", "").startswith("flwr."):
+        raise ConfigurationError(f"{type(numpy_client).__name__} does not implement evaluate")
+
+    def evaluate(model: dict[str, NDArray[Any]], context: TrainContext) -> dict[str, Any]:
+        values = create_evaluation_config(["server_round", "current_round"], config, context)
+        result = method(list(convert_to_arrays(model).values()), values)
+        if not isinstance(result, tuple) or len(result) != 3:
+            raise InvalidResultError("evaluate must return (loss, num_examples, metrics)")
+        loss, example_count, metrics = result
+        return weight_metrics("num_examples", example_count, {**metrics, "loss": loss})
+
+    return evaluate
 
 
 def save_model(client: NumPyClient, path: str | os.PathLike[str]) -> None:
@@ -115,9 +145,17 @@ def _read_arrays(path: str | os.PathLike[str]) -> Arrays:
     return convert_to_arrays(Model(Path(path).read_bytes()).copy_arrays())
 
 
-def _unwrap_client(client: object) -> NumPyClient:
+def _is_app_or_client_fn(client: object) -> TypeGuard[Callable[..., Any]]:
+    return callable(client) and not isinstance(client, type) and not hasattr(client, "fit")
+
+
+def _unwrap_client(client: object, *, has_context: bool = False) -> NumPyClient:
     """A `client_fn` returns `NumPyClient.to_client()`, which holds the client."""
     client = getattr(client, "numpy_client", client)
     if isinstance(client, type) or not callable(getattr(client, "fit", None)):
         raise ConfigurationError(f"client={client!r} is invalid: expected a NumPyClient instance")
+    if has_context:
+        raise ConfigurationError(
+            "a NumPyClient has no Context for run_config or node_config; pass its client_fn"
+        )
     return cast(NumPyClient, client)

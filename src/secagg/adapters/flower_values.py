@@ -8,6 +8,7 @@ import contextlib
 import logging
 import numbers
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -15,6 +16,8 @@ from numpy.typing import NDArray
 
 from secagg.errors import ConfigurationError
 from secagg.logs import warn_once
+from secagg.protocol.evaluation import Ratio
+from secagg.protocol.task_values import convert_to_array
 from secagg.site.training import InvalidResultError, TrainContext
 
 logger = logging.getLogger(__name__)
@@ -103,6 +106,27 @@ def convert_metrics(metrics: Mapping[str, Any]) -> dict[str, float]:
                 logger, f"metric {name!r} of type {kind} is not one number, so it is not sent"
             )
     return converted
+
+
+def create_evaluation_config(
+    round_keys: Sequence[str], config: ConfigSource, context: TrainContext
+) -> Config:
+    """In Flower, the round that produced a model also evaluates it."""
+    return create_round_config(round_keys, config, replace(context, version=context.version - 1))
+
+
+def weight_metrics(count_name: str, count: Any, metrics: Mapping[str, Any]) -> dict[str, Any]:
+    """Return `count` as a sum, and each other number or list as a mean that it weights."""
+    count = convert_to_array(count_name, count)
+    if count.shape != () or count < 0:
+        raise InvalidResultError(f"{count_name} must be one number that is not negative")
+    weighted: dict[str, Any] = {}
+    for name, value in metrics.items():
+        if not isinstance(value, str | bytes):
+            # A mean over no examples is often NaN.
+            values = convert_to_array(name, value) if count else np.zeros(np.shape(value))
+            weighted[name] = Ratio(values * float(count), count)
+    return weighted | {count_name: count}
 
 
 def _format_name(index: int, key: str) -> str:

@@ -1,4 +1,4 @@
-"""A `torch.nn.Module` as a trainer. Requires the extra `torch`.
+"""A `torch.nn.Module` as a trainer or an evaluator. Requires the extra `torch`.
 
 The federated tensors are those of `state_dict()`: parameters and persistent buffers. Tensors that
 occupy the same memory are tied, and the model file holds each such group once. Excluded entries
@@ -71,6 +71,30 @@ def create_trainer(
         return TrainResult(model, sample_count, metrics)
 
     return train
+
+
+def create_evaluator(
+    module: ModuleT,
+    evaluate: Callable[[ModuleT, TrainContext], Mapping[str, Any]],
+    *,
+    exclude: Sequence[str] = (),
+) -> Callable[[dict[str, NDArray[Any]], TrainContext], Mapping[str, Any]]:
+    """Return an evaluator that loads each model into `module` and calls `evaluate` on it.
+
+    `evaluate` runs in evaluation mode and without gradients. The entries that match `exclude` are
+    those that the site's trainer saved last.
+    """
+
+    def evaluate_model(model: dict[str, NDArray[Any]], context: TrainContext) -> Mapping[str, Any]:
+        tensors = {name: _view_as_tensor(array) for name, array in model.items()}
+        load_tensors(module, tensors, exclude)
+        if exclude:
+            ExcludedState(module, exclude).restore_entries(context.data_directory)
+        module.eval()
+        with torch.no_grad():
+            return evaluate(module, context)
+
+    return evaluate_model
 
 
 def save_model(

@@ -5,6 +5,7 @@ from secagg.forecaster.data import SiteData, generate_record_counts, generate_si
 from secagg.forecaster.evaluation import (
     evaluate_model,
     evaluate_seasonal_naive,
+    evaluate_site,
     evaluate_training_alone,
     run_plaintext_round,
 )
@@ -19,6 +20,7 @@ __all__ = [
     "create_model",
     "evaluate_model",
     "evaluate_seasonal_naive",
+    "evaluate_site",
     "evaluate_training_alone",
     "generate_record_counts",
     "generate_site_data",

@@ -15,6 +15,7 @@ from secagg.forecaster.config import ForecasterConfig
 from secagg.forecaster.data import SiteData
 from secagg.forecaster.model import Model, create_model, predict_sales
 from secagg.forecaster.training import personalize_model, train_model
+from secagg.protocol.evaluation import Ratio
 
 
 def evaluate_model(model: Model, sites: Iterable[SiteData]) -> float:
@@ -22,6 +23,12 @@ def evaluate_model(model: Model, sites: Iterable[SiteData]) -> float:
     return _compute_wape(
         sites, lambda site: predict_sales(personalize_model(model, site), site.held_out)
     )
+
+
+def evaluate_site(model: Model, site: SiteData) -> dict[str, Ratio]:
+    """Return one site's part of `evaluate_model`, as the result of an evaluator."""
+    forecast = predict_sales(personalize_model(model, site), site.held_out)
+    return {"wape": _sum_errors(site, forecast)}
 
 
 def evaluate_seasonal_naive(sites: Iterable[SiteData]) -> float:
@@ -56,16 +63,21 @@ def run_plaintext_round(
     return {name: tensor.astype(model[name].dtype) for name, tensor in sums.items()}
 
 
+def _sum_errors(site: SiteData, forecast: NDArray[Any]) -> Ratio:
+    records = site.held_out
+    # No forecast can be met beyond the inventory; every method gets the same limit.
+    errors = np.abs(np.minimum(forecast, records.opening_inventory) - records.sales)
+    return Ratio(float(errors.sum(dtype=np.float64)), float(records.sales.sum(dtype=np.float64)))
+
+
 def _compute_wape(
     sites: Iterable[SiteData], predict_site: Callable[[SiteData], NDArray[Any]]
 ) -> float:
     error_sum = sales_sum = 0.0
     for site in sites:
-        records = site.held_out
-        # No forecast can be met beyond the inventory; every method gets the same limit.
-        forecast = np.minimum(predict_site(site), records.opening_inventory)
-        error_sum += float(np.abs(forecast - records.sales).sum(dtype=np.float64))
-        sales_sum += float(records.sales.sum(dtype=np.float64))
+        ratio = _sum_errors(site, predict_site(site))
+        error_sum += ratio.numerator
+        sales_sum += ratio.denominator
     if sales_sum == 0:
         raise ConfigurationError("cannot compute WAPE: sites have no held-out sales")
     return error_sum / sales_sum
