@@ -48,6 +48,7 @@ async def provision_job(
         model_path,
         _get_initial_settings(scenario),
         frozen_patterns=frozen_names,
+        accepts_disclosure=True,  # Each job has its own random model.
     )
     model_path.unlink()
     return created.policy

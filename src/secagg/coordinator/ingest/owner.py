@@ -139,7 +139,7 @@ class IngestOwner:
 
     async def _ingest_run(self, services: NodeServices, run: RunView) -> None:
         ingest = RunIngest(
-            services, run, self._upload_budget, self._corruptions, self._ingests.keys()
+            services, run, self._upload_budget, self._corruptions, self._ingests.values()
         )
 
         async def wait_until_closed() -> None:
@@ -285,5 +285,8 @@ class IngestOwner:
                 budget.end_transfer(key)
         self._transfers_changed.notify()
         self._download_queue.start_transfers()
-        for ingest in self._ingests.values():
+        # The run with the earliest deadline gets the bandwidth that has become free.
+        for ingest in sorted(
+            self._ingests.values(), key=lambda item: item.state.run.attempt.upload_deadline
+        ):
             ingest.queue.start_transfers()

@@ -39,16 +39,18 @@ class RunIngest:
         run: RunView,
         budget: BandwidthBudget,
         corruptions: CorruptionHistory,
-        open_runs: Collection[bytes] = (),
+        open_ingests: Collection["RunIngest"] = (),
     ) -> None:
-        """`open_runs` are the digests of all jobs' runs with uploads. It changes with them."""
-        self._open_runs = open_runs
+        """`open_ingests` are those of all jobs on this node. The collection changes with them."""
+        self._open_ingests = open_ingests
         self._corruptions = corruptions
         self._services, self._get_time = services, services.follower.clock.get_time
         self._files, self._settings = services.staging.get_run(run), run.attempt.settings
         self._sequence_number = run.context.descriptor.sequence_number
         self.digest = run.state.digest
-        self.state = IngestState(run)
+        self.state = IngestState(
+            run, lambda: [item.state for item in open_ingests if item is not self]
+        )
         self.changed = Notifier()
         self._pacer = UploadPacer(
             run.state.phase_started_at,
@@ -95,7 +97,7 @@ class RunIngest:
             self._services,
             self.state,
             self.changed,
-            needs_disk=lambda: self.queue.is_waiting_for_disk,
+            needs_disk=self._is_disk_needed,
             on_checked=self._publish_check,
             on_closed=self._schedule_deletion,
         )
@@ -154,8 +156,12 @@ class RunIngest:
         self.state.expire_reservations(self._get_time())
         self._update_pacer()
         self.queue.start_transfers()
-        if self.queue.is_waiting_for_disk:
+        if self._is_disk_needed():
             self.changed.notify()
+
+    def _is_disk_needed(self) -> bool:
+        """A checkpoint of this run also frees space for the uploads of other jobs."""
+        return any(item.queue.is_waiting_for_disk for item in (self, *self._open_ingests))
 
     def _update_pacer(self) -> None:
         if (hints := self._services.follower.hints).run == self.digest:
@@ -182,9 +188,7 @@ class RunIngest:
                 self._files.delete_file(slot)
             return self._services.staging.get_free_size()
 
-        # Each run gets an equal part of the free space, so that together they stay in one budget.
-        run_count = len({self.digest, *self._open_runs})
-        self.state.set_free_size(await self._access_staging(delete_files) // run_count)
+        self.state.set_free_size(await self._access_staging(delete_files))
         if slots:
             self._files_deleted.notify()
 

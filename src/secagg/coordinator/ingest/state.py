@@ -9,6 +9,7 @@ Invariant: while `is_sum_valid`, the running sum holds exactly the members of th
 checkpoint and the ADDED uploads. Only the committed state ends a checkpoint, never a response.
 
 An upload starts if all files, at their sites' rates, fit into the disk budget until its checkpoint.
+The runs of all jobs share that budget, and each also has a small part that no other run can take.
 A site that waits too long for space tries the next node, and this node deletes the idle prefixes
 that keep the upload from fitting. New uploads also wait while too many complete ones are
 uncommitted.
@@ -22,7 +23,7 @@ uploads are while others wait for bandwidth.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -39,6 +40,9 @@ from secagg.protocol.rounds.view import RunView
 
 _DISK_FRACTION = 0.7
 """Of the space that is free or staged. The rest is for blobs and the store."""
+_GUARANTEED_DISK_FRACTION = 0.1
+"""Of that space, divided among the open runs. Another job's slow uploads can hold the whole budget
+for longer than a short round lasts."""
 _MIN_UNCOMMITTED_COUNT = 32
 _MIN_UNCOMMITTED_BYTES = 2**30
 """New uploads wait above the larger of these two limits, which bound the dirty page cache."""
@@ -93,11 +97,16 @@ class Upload:
 
 
 class IngestState:
-    def __init__(self, run: RunView) -> None:
+    def __init__(
+        self, run: RunView, list_other_states: Callable[[], Sequence["IngestState"]] = tuple
+    ) -> None:
+        """`list_other_states` returns this node's states of the other jobs' open runs."""
+        self._list_other_states = list_other_states
         self.run, self._settings = run, run.attempt.settings
         self.uploads: dict[int, Upload] = {}
         self._uploads_by_stage: dict[Stage, dict[int, Upload]] = {stage: {} for stage in Stage}
-        self._disk_budget = 0.0
+        self._disk_size = 0
+        """The bytes that are free, or that hold the staged uploads of any open run."""
         self.is_sum_valid = True
         self._needs_memory = False
         """Whether a short upload has found no buffer since the last checkpoint was committed."""
@@ -139,12 +148,15 @@ class IngestState:
     # Admission
 
     def set_free_size(self, free_size: int) -> None:
-        staged_size = sum(upload.disk_size for upload in self.uploads.values())
-        self._disk_budget = _DISK_FRACTION * (free_size + staged_size)
+        self._disk_size = free_size + sum(
+            upload.disk_size
+            for state in (self, *self._list_other_states())
+            for upload in state.uploads.values()
+        )
 
     def exceeds_disk_budget(self, slot: int) -> bool:
         """Whether the upload would not fit even if it were the only one."""
-        return self.get_upload(slot).size > self._disk_budget
+        return self.get_upload(slot).size > _DISK_FRACTION * self._disk_size
 
     def reserve_upload(self, slot: int, rate: int, now: float) -> bool:
         """Admit the upload if all files fit until its checkpoint; otherwise return False.
@@ -201,17 +213,27 @@ class IngestState:
 
     def has_mirror_space(self, byte_count: int) -> bool:
         """Mirrors are optional, so they leave half of the budget to the sites that come later."""
-        return self._predict_disk_usage(math.inf, byte_count) <= self._disk_budget / 2
+        budget = self._predict_budget(math.inf, 1 / 2)
+        return self._predict_disk_usage(math.inf) + byte_count <= budget
 
     def _predict_spare_size(self, upload: Upload, rate: int) -> float:
         """Return the budget that would remain at the checkpoint of the idle `upload`."""
         missing_size = upload.size - upload.staged_size
         seconds = get_transfer_seconds((missing_size, rate)) if rate else math.inf
-        size = self._predict_disk_usage(seconds + self._checkpoint_seconds, missing_size)
-        return self._disk_budget - size
+        seconds += self._checkpoint_seconds
+        return self._predict_budget(seconds) - self._predict_disk_usage(seconds) - missing_size
 
-    def _predict_disk_usage(self, seconds: float, extra_size: int) -> float:
-        return extra_size + sum(upload.predict_size(seconds) for upload in self.uploads.values())
+    def _predict_budget(self, seconds: float, fraction: float = 1.0) -> float:
+        """Return what the other runs leave of `fraction` of the budget after `seconds`."""
+        others = self._list_other_states()
+        other_size = sum(state._predict_disk_usage(seconds) for state in others)
+        return max(
+            fraction * _DISK_FRACTION * self._disk_size - other_size,
+            fraction * _GUARANTEED_DISK_FRACTION * self._disk_size / (1 + len(others)),
+        )
+
+    def _predict_disk_usage(self, seconds: float) -> float:
+        return sum(upload.predict_size(seconds) for upload in self.uploads.values())
 
     def _list_uncommitted_times(self) -> list[float]:
         """Return since when each whole upload has waited for a checkpoint, oldest first."""
