@@ -26,6 +26,8 @@ SLOW_MBPS, MEDIUM_MBPS, FAST_MBPS = (2, 2), (20, 5), (100, 20)
 """Down and up. These links carry one, two and eight jobs."""
 JOB_NAMES = ("default", "second", "third", "fourth")
 STEP_SECONDS = 10.0
+UPLOAD_SECONDS = 210.0
+"""Of a slow site, at the end of its attempt."""
 
 
 @dataclasses.dataclass
@@ -103,6 +105,8 @@ class JobSchedules:
             for job, attempt in list(self._open_attempts.items()):
                 if self.now >= attempt.ends_at:
                     self._end_attempt(self._open_attempts.pop(job))
+                elif self.now >= attempt.ends_at - UPLOAD_SECONDS and job not in self.aborting_jobs:
+                    self.leaders[job].collection.expected_upload_end = attempt.ends_at
             while states := {
                 job: state for job in self.leaders if (state := self._plan_state(job))
             }:
@@ -160,7 +164,7 @@ class JobSchedules:
     def list_overbookings(self, link, capacity):
         """Return each attempt and site on `link` that `capacity` earlier attempts still occupy.
 
-        Uploads start after the training, so the first 60 s of an attempt need no uplink.
+        A slow site's download and training leave its uplink free for the first 150 s.
         """
         sites, overbookings = self.list_sites(link), []
         for number, attempt in enumerate(self.attempts):
@@ -168,7 +172,7 @@ class JobSchedules:
             counts = Counter(
                 index
                 for other in earlier
-                if other.ends_at > attempt.opened_at + 60
+                if other.ends_at > attempt.opened_at + 150
                 for index in other.sample & attempt.sample & sites
             )
             overbookings += [(attempt, index) for index in counts if counts[index] >= capacity]

@@ -80,7 +80,7 @@ class JobDemand:
     samples: tuple[Reservation, ...]
     """The open and the announced sample, each with its expected window."""
     pending_samples: tuple[Reservation, ...]
-    """The same, but the open one lasts until its deadline, and omits the sites that are done."""
+    """The same, but the open one lasts until its last upload, and omits the sites that are done."""
 
 
 class Allocation:
@@ -247,6 +247,9 @@ class JointDraw:
             return None
         probabilities = dict.fromkeys(candidates, allocation.probabilities[job])
         probabilities |= _condition_on_samples(job, contended_sites, window, demands, allocation)
+        if window.starts_at <= now:  # Another job's attempt may outlast its expected window.
+            overbooked_sites = self.list_overbooked_sites(job, contended_sites, window, now)
+            probabilities |= dict.fromkeys(overbooked_sites, 0.0)
 
         uniform = allocation.uniform_probabilities[job]
         if are_samples_random_enough([uniform] * len(candidates), roster):

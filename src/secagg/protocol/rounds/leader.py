@@ -9,7 +9,7 @@ import random
 from secagg.protocol.messages import Report, SiteMessage
 from secagg.protocol.rounds.collection import PhaseCollection
 from secagg.protocol.rounds.incarnations import ReportedIncarnations
-from secagg.protocol.rounds.joint_draw import JointDraw
+from secagg.protocol.rounds.joint_draw import JobDemand, JointDraw
 from secagg.protocol.rounds.phases.committee import ConfirmPlanner
 from secagg.protocol.rounds.phases.planner import PhasePlanner, UnmaskJob
 from secagg.protocol.rounds.phases.report import LimitsPlanner, ReportPlanner
@@ -39,9 +39,7 @@ class Leader:
         self.presence = Presence(view.state, now)
         self.processes = SiteProcesses()
         self.scheduler = Scheduler(self.presence, generator, joint_draw)
-        joint_draw.add_job(
-            view.state.job, lambda now: self.scheduler.describe_demand(self.view, now)
-        )
+        joint_draw.add_job(view.state.job, self._describe_demand)
         self._generator = generator
         self._planned_at = now
         self.certificate_expiries: dict[int, int] = {}
@@ -60,6 +58,10 @@ class Leader:
         run = self.planner.collection.view
         flush_at = run.attempt.upload_deadline - run.attempt.settings.heartbeat_seconds
         return self.planner.should_flush or (run.accepts_uploads and self._planned_at > flush_at)
+
+    def _describe_demand(self, now: float) -> JobDemand:
+        upload_end = self.collection.expected_upload_end if self.collection else now
+        return self.scheduler.describe_demand(self.view, upload_end, now)
 
     def _create_planner(self, now: float) -> PhasePlanner | None:
         if (run := self.view.run) is None:

@@ -239,7 +239,8 @@ class Scheduler:
     def _list_ready_sites(self, view: StateView, now: float) -> Collection[int]:
         return self.list_candidates(view, self._presence.connected, now)
 
-    def describe_demand(self, view: StateView, now: float) -> JobDemand:
+    def describe_demand(self, view: StateView, upload_end: float, now: float) -> JobDemand:
+        """`upload_end` is when the open attempt's last upload ends at the latest."""
         state, run, window = view.state, view.run, _get_next_window(view.state, now)
         sites = self._presence.list_available_sites(now)
         candidates = self.list_candidates(view, sites, window.starts_at)
@@ -263,8 +264,8 @@ class Scheduler:
                 for position, index in enumerate(sample)
                 if not (run.committed[position] or run.is_closed(position))
             ]
-            full_window = Window(opened_at, run.attempt.settings.round_seconds)
-            pending_samples.append(Reservation(pending_sites, full_window))
+            pending_window = Window(opened_at, upload_end - opened_at)
+            pending_samples.append(Reservation(pending_sites, pending_window))
         has_cadence = not (state.settings.back_to_back or state.is_archived)
         return JobDemand(
             pacing=view.expected_pacing,
