@@ -7,6 +7,7 @@ import numpy as np
 from safetensors.numpy import load_file, save_file
 
 from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.membership import verify_policy
 from secagg.protocol.rounds.state import get_version_key
 from tests.integration.base_case import MEAN_OF_ALL, SITE_D
 from tests.integration.test_corrupt_state import recover, wait_for_whole_ledgers
@@ -212,3 +213,36 @@ def test_blocked_trainer_and_revoked_site_concern_the_right_jobs(create_deployme
     run_command("job", "archive", path, JOB)
     assert [row["state"] for row in read_json_output("job", "list", path)][1] == "archived"
     assert "is archived" in read_error_output("resume", path, "--job", JOB)
+
+
+def test_sync_keeps_a_jobs_policy_that_an_earlier_restore_lacked(create_deployment, tmp_path):
+    deployment = create_deployment()
+    cluster, path = deployment.cluster, deployment.path
+    [(name, node)] = cluster.nodes.items()
+    create_job(deployment)
+    run_command("backup", path, tmp_path / "early")
+    copy_directory(path / "authority", tmp_path / "authority")
+    run_command("settings", "set", path, "--job", JOB, "max_update_norm=777")
+    run_command("backup", path, tmp_path / "late")
+    copy_directory(tmp_path / "authority", path / "authority")
+
+    def restore_and_synchronize(backup_name):
+        cluster.stop_nodes(name)
+        cluster.wipe_node(name)
+        run_command("restore", tmp_path / backup_name, node.path, "--yes")
+        cluster.start_all_nodes()
+        return run_command("authority", "sync", path, "--timeout", 90).stdout
+
+    def read_policy():
+        key = node.config.authority_key
+        return verify_policy(key, get_status(deployment, JOB).signed_policy, JOB)
+
+    restore_and_synchronize("early")
+    assert "Job second waits" in restore_and_synchronize("late")
+    assert read_policy().max_update_norm == 777
+
+    run_command("settings", "set", path, "--job", JOB, "min_changed_sites=3")
+    assert "Job second" not in run_command("authority", "sync", path).stdout
+    assert read_policy().max_update_norm == 777
+    start_sites(deployment)
+    train_jobs(deployment, {JOB: 1})

@@ -17,10 +17,11 @@ from secagg.cluster.single_replica import find_ledger_damage
 from secagg.cluster.status import read_supervisor_status
 from secagg.protocol.rounds.state import get_attempt_key, get_audit_key, get_version_key
 from secagg.protocol.rounds.upgrade import upgrade_state
+from secagg.storage.ledger.entry import create_successor
 from tests.support.commands import run_command
 from tests.support.directories import copy_directory, hash_files
 from tests.support.killed_programs import kill_at_each_step
-from tests.support.ledger_files import read_all_records, read_stored_state, write_records
+from tests.support.ledger_files import read_all_records, read_head, read_stored_state, write_records
 from tests.support.replica_group import wait_until
 from tests.upgrade.released import BACKUP_VERSION, HEAD_VERSION, extract_archive
 
@@ -112,6 +113,16 @@ def test_record_that_is_corrupt_in_both_tables_is_refused(tmp_path, key):
         migrate_single_replica(node)
 
     assert hash_files(node.path) == files
+
+
+def test_migrated_state_stays_in_the_chain_after_a_commit_of_another_job(tmp_path):
+    """A backup copies only the chain, and an idle job may never commit again."""
+    migrate_single_replica(node := extract_replica(tmp_path))
+    head = read_head(node)
+
+    successor = create_successor(head, b"state of the other job", job="other")
+
+    assert successor.previous == head.id == successor.state_entry_ids["default"]
 
 
 def test_corrupt_attempt_record_costs_no_other_record(tmp_path, caplog):

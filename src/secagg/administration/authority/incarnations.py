@@ -45,9 +45,7 @@ def start_incarnation(
     incarnation = Incarnation(max(numbers) + 1, status.recovery_nonce)
     key, serial = authority.signing_key, incarnation.first_serial
     return replace(
-        state,
-        skipped_policy_serials=(*state.skipped_policy_serials, (state.policy.serial, serial)),
+        state.skip_policy_serials(key, serial),
         signed_incarnation=sign_incarnation(key, incarnation),
         signed_roster=sign_document(key, replace(state.roster, serial=serial)),
-        signed_policy=sign_document(key, replace(state.policy, serial=serial)),
     )

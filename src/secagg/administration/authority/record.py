@@ -42,7 +42,7 @@ from secagg.protocol.credentials import (
 )
 from secagg.protocol.incarnation import INCARNATION_SIZE
 from secagg.protocol.jobs import DEFAULT_JOB
-from secagg.protocol.membership import Policy, Roster, verify_policy, verify_roster
+from secagg.protocol.membership import Policy, Roster, sign_document, verify_policy, verify_roster
 from secagg.storage.files import (
     acquire_lock,
     delete_temporary_files,
@@ -73,6 +73,8 @@ class JobRecord(wire.Document, frozen=True):
 
     signed_policy: bytes
     policy_values: dict[str, int | float | str | None]
+    policy_digests: dict[int, bytes] = {}  # noqa: RUF012 - msgspec copies the default
+    skipped_policy_serials: tuple[tuple[int, int], ...] = ()
 
 
 class AuthorityState(wire.Document, frozen=True, kw_only=True):
@@ -121,8 +123,32 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
 
     def merge_job(self, selected: Self) -> Self:
         """Adopt the policy of a result of `select_job`."""
-        record = JobRecord(selected.signed_policy, selected.policy_values)
+        record = JobRecord(
+            selected.signed_policy,
+            selected.policy_values,
+            selected.policy_digests
+            | {selected.policy.serial: wire.compute_digest(selected.signed_policy)},
+            selected.skipped_policy_serials,
+        )
         return replace(self, jobs={**self.jobs, selected.job: record})
+
+    def has_other_ancestor(self, policy: Policy, signed_policy: bytes) -> bool:
+        """Whether the recorded policy descends from another one with the serial of `policy`."""
+        digest = self.policy_digests.get(policy.serial)
+        return digest not in (None, wire.compute_digest(signed_policy))
+
+    def has_skipped_policy(self, policy: Policy) -> bool:
+        """Whether a restore lacked `policy`, and the recorded one has other values."""
+        is_skipped = any(start < policy.serial < end for start, end in self.skipped_policy_serials)
+        return is_skipped and replace(policy, serial=self.policy.serial) != self.policy
+
+    def skip_policy_serials(self, signing_key: Ed25519PrivateKey, serial: int) -> Self:
+        """Sign the policy again with the first `serial` of an incarnation."""
+        return replace(
+            self,
+            skipped_policy_serials=(*self.skipped_policy_serials, (self.policy.serial, serial)),
+            signed_policy=sign_document(signing_key, replace(self.policy, serial=serial)),
+        )
 
     @property
     def min_serial(self) -> int:

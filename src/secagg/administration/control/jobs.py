@@ -161,17 +161,42 @@ async def _send_creation(client: ClusterClient, command: CreateJob) -> None:
 def _adopt_policy(state: AuthorityState, status: ClusterStatus) -> AuthorityState:
     """Catch up after the authority directory was restored from a backup."""
     installed = verify_policy(state.operator_config.authority_key, status.signed_policy, status.job)
-    known_values = {}
+    record = JobRecord(status.signed_policy, {})
     if status.job in state.jobs:
         recorded = state.select_job(status.job)
-        is_same_job = recorded.policy.genesis_digest == installed.genesis_digest
-        if is_same_job and recorded.policy.serial > installed.serial:
-            return state
         if recorded.signed_policy == status.signed_policy:
             return state
-        known_values = recorded.policy_values
-    values = infer_policy_values(installed, _list_organizations(state), known_values)
-    return replace(state, jobs={**state.jobs, status.job: JobRecord(status.signed_policy, values)})
+        if recorded.policy.genesis_digest == installed.genesis_digest:
+            if recorded.policy.serial > installed.serial:
+                return state
+            record = state.jobs[status.job]
+    values = infer_policy_values(installed, _list_organizations(state), record.policy_values)
+    record = replace(record, signed_policy=status.signed_policy, policy_values=values)
+    return replace(state, jobs={**state.jobs, status.job: record})
+
+
+def _find_undone_policy(selected: AuthorityState, status: ClusterStatus) -> Policy | None:
+    """Return the cluster's policy if the recorded one is later, but does not descend from it."""
+    if selected.signed_policy == status.signed_policy:
+        return None
+    key = selected.operator_config.authority_key
+    installed = verify_policy(key, status.signed_policy, status.job)
+    is_forked = selected.has_other_ancestor(installed, status.signed_policy)
+    return installed if is_forked or selected.has_skipped_policy(installed) else None
+
+
+def _continue_from_policy(
+    authority: Authority, selected: AuthorityState, policy: Policy
+) -> AuthorityState:
+    """Sign the values of `policy` with a serial number that the record has not used."""
+    serial = max(selected.policy.serial + 1, selected.min_serial)
+    return replace(
+        selected,
+        signed_policy=sign_document(authority.signing_key, replace(policy, serial=serial)),
+        policy_values=infer_policy_values(
+            policy, _list_organizations(selected), selected.policy_values
+        ),
+    )
 
 
 async def _install_policy(
@@ -201,7 +226,16 @@ async def commit_job_decision(
         ) as client:
             status = await client.get_status()
             state = _adopt_policy(authority.read_state(), status)
-            decision = decide(authority, state.select_job(job))
+            selected = state.select_job(job)
+            if installed := _find_undone_policy(selected, status):
+                selected = _continue_from_policy(authority, selected, installed)
+            decision = decide(authority, selected)
+            if installed:
+                note = (
+                    "The authority's record had another policy, from before a restore. This "
+                    "change applies to the cluster's; check `secagg settings show`."
+                )
+                decision = dataclasses.replace(decision, notes=[note, *decision.notes])
             await _install_policy(client, authority.path, state.merge_job(decision.state), status)
     return decision
 
@@ -236,7 +270,14 @@ async def synchronize_jobs(
         try:
             status = await job_client.get_status()
             state = _adopt_policy(state, status)
-            if _is_policy_outdated(selected := state.select_job(job)):
+            if _find_undone_policy(selected := state.select_job(job), status):
+                notes.append(
+                    f"Job {job} waits, because the recorded policy would undo a change that the "
+                    f"cluster has and an earlier restore lacked. Check `secagg settings show --job "
+                    f"{job}`, and confirm it by setting any policy key with `settings set`."
+                )
+                continue
+            if _is_policy_outdated(selected):
                 decision = _update_policy(load_authority(), selected)
                 state = state.merge_job(decision.state)
                 notes += (f"Job {job}: {note}" for note in decision.notes)
@@ -263,6 +304,5 @@ def _is_policy_outdated(state: AuthorityState) -> bool:
 
 def _update_policy(authority: Authority, state: AuthorityState) -> Decision:
     if state.policy.serial < state.min_serial:
-        policy = replace(state.policy, serial=state.min_serial)
-        state = replace(state, signed_policy=sign_document(authority.signing_key, policy))
+        state = state.skip_policy_serials(authority.signing_key, state.min_serial)
     return change_policy(authority, state, {}, allow_stall=True)

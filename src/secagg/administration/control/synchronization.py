@@ -280,16 +280,15 @@ async def _adopt_membership(
         raise ConfigurationError(
             f"{names[0]} roster undoes a change of {names[1]} one; {_FORK_REMEDY}"
         )
-    for name, ancestor_digest, signed_document in (
-        ("roster", state.roster_digests.get(roster.serial), signed_roster),
-        ("policy", state.policy_digests.get(policy.serial), status.signed_policy),
-    ):
-        if ancestor_digest not in (None, compute_digest(signed_document)):
-            raise ConfigurationError(
-                f"the recorded {name} undoes a change of the cluster's; {_FORK_REMEDY}"
-            )
-    is_skipped = any(start < policy.serial < end for start, end in state.skipped_policy_serials)
-    if is_skipped and replace(policy, serial=state.policy.serial) != state.policy:
+    if state.roster_digests.get(roster.serial) not in (None, compute_digest(signed_roster)):
+        raise ConfigurationError(
+            f"the recorded roster undoes a change of the cluster's; {_FORK_REMEDY}"
+        )
+    if state.has_other_ancestor(policy, status.signed_policy):
+        raise ConfigurationError(
+            f"the recorded policy undoes a change of the cluster's; {_FORK_REMEDY}"
+        )
+    if state.has_skipped_policy(policy):
         raise ConfigurationError(
             f"the recorded policy undoes a change of the cluster's policy {policy.serial}, which "
             "an earlier restore lacked. Restore the authority's backup from before that restore "

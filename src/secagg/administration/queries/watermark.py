@@ -31,7 +31,8 @@ class _Record(wire.Document, frozen=True):
     pin: tuple[int, bytes] | None = None
     """The version and the digest of the newest manifest seen."""
     recovery: RecoveryMark = RecoveryMark()
-    """Of the last history in which a majority of the replicas was seen."""
+    """Of the last history in which a majority of the replicas was seen. A recovery concerns all
+    jobs, so only the record of the default job has it."""
     tags_changed_at: int = 0
     """The highest `TagList.changed_at` seen."""
 
@@ -120,19 +121,21 @@ class Watermark:
 
     def record_recovery(self, mark: RecoveryMark) -> None:
         """A majority of the replicas must follow `mark`."""
-        if mark.nonce != self._read_record().recovery.nonce:
-            with self._lock_record():
-                record = replace(self._read_record(), recovery=mark)
-                write_state_file(self.path, wire.encode(record))
+        shared = Watermark(self.directory)
+        if mark.nonce != shared._read_record().recovery.nonce:
+            with shared._lock_record():
+                record = replace(shared._read_record(), recovery=mark)
+                write_state_file(shared.path, wire.encode(record))
 
     def may_be_discarded(self, mark: RecoveryMark, version: int, digest: bytes) -> bool:
         """Whether this head precedes a recorded recovery, and is not known to have survived it."""
         is_kept = version == 0 or (version, digest) in self.list_pins()
-        return not is_kept and self._read_record().recovery.supersedes(mark)
+        return not is_kept and Watermark(self.directory)._read_record().recovery.supersedes(mark)
 
     def reset_version(self, version: int, digest: bytes) -> None:
         with self._lock_record():
-            write_state_file(self.path, wire.encode(_Record(version, (version, digest))))
+            record = _Record(version, (version, digest), self._read_record().recovery)
+            write_state_file(self.path, wire.encode(record))
 
 
 async def accept_lost_versions(

@@ -94,6 +94,8 @@ def create_entries(records: Mapping[str, bytes], replica_names: Iterable[str]) -
         voters=members,
         previous=entries[-1].id,
         state=encode(upgrade.state),
+        # A record puts this entry into the chain, which is where a backup finds each job's state.
+        records={get_version_key(upgrade.state.head_manifest.version): upgrade.state.head},
     )
     return [*entries, head]
 
