@@ -7,7 +7,7 @@ from typing import IO
 from blake3 import blake3
 
 from secagg.administration.progress import ProgressCallback
-from secagg.administration.queries.failover import is_retriable, request_first
+from secagg.administration.queries.failover import combine_errors, is_retriable, request_first
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BlobRef
@@ -60,7 +60,8 @@ class BlobDownload:
 
     async def _receive_all(self, endpoints: Sequence[Endpoint], timeout_seconds: float) -> Endpoint:
         """Return the replica that sent the first bytes."""
-        first_endpoint, stalled_count = endpoints[0], 0
+        first_endpoint = endpoints[0]
+        stalled_errors: list[SecaggError] = []
         while self._offset < self._blob.size:
             start = self._offset
             endpoint, _ = await request_first(endpoints, self._probe_endpoint, timeout_seconds)
@@ -69,9 +70,12 @@ class BlobDownload:
             try:
                 await self._receive_when_ready(endpoint)
             except SecaggError as error:
-                stalled_count = stalled_count + 1 if self._offset == start else 0
-                if not is_retriable(error) or stalled_count == MAX_STALLED_TRANSFER_COUNT:
+                if not is_retriable(error):
                     raise
+                stalled_errors = [*stalled_errors, error] if self._offset == start else []
+                if len(stalled_errors) == MAX_STALLED_TRANSFER_COUNT:
+                    # A rebuild that outlasts the probe reports a lost file only here.
+                    raise combine_errors(stalled_errors) from None
                 endpoints = sorted(endpoints, key=lambda other: other == endpoint)
         return first_endpoint
 
