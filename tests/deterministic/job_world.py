@@ -88,7 +88,9 @@ class JobWorld(World):
         keys = ("sample_size", "min_survivors", "round_seconds", "back_to_back")
         settings = {key: getattr(layout, key) for key in keys} | settings
         self.call_client(
-            lambda client: create_job(client, self.federation, SECOND_JOB, path, settings)
+            lambda client: create_job(
+                client, self.federation, SECOND_JOB, path, settings, accepts_disclosure=True
+            )
         )
 
     def wait_for_more_versions(self, count, timeout_seconds, jobs=(DEFAULT_JOB, SECOND_JOB)):

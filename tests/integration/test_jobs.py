@@ -26,7 +26,16 @@ def create_job(deployment, job=JOB, **options):
     save_file({"weight": INITIAL_WEIGHTS[JOB]}, path := deployment.path / "second.safetensors")
     settings = ("round_seconds=120", "back_to_back=true", "max_versions=1", "paused=true")
     arguments = [f"--set={item}" for item in settings]
-    command = ("job", "create", deployment.path, job, "--model", path, *arguments)
+    command = (
+        "job",
+        "create",
+        deployment.path,
+        job,
+        "--model",
+        path,
+        "--accept-disclosure",
+        *arguments,
+    )
     return run_command(*command, **options)
 
 
@@ -191,6 +200,10 @@ def test_incarnation_that_only_a_further_job_has_used_is_passed(create_deploymen
 def test_blocked_trainer_and_revoked_site_concern_the_right_jobs(create_deployment):
     deployment = create_deployment(site_count=5, sample_size=4, max_versions=2)
     path = deployment.path
+    save_file({"other": np.ones(7, np.float32)}, model_path := path / "unrelated.safetensors")
+    assert "--accept-disclosure" in read_error_output(
+        "job", "create", path, JOB, "--model", model_path
+    )
     create_job(deployment)
     assert "already exists" in create_job(deployment, expected_exit_code=1).stderr
     assert "expected one of default, second" in read_error_output("pause", path, "--job", "third")

@@ -42,7 +42,7 @@ from secagg.protocol.operations import ChangeMembership, ClusterStatus, CreateJo
 from secagg.protocol.rounds.report_layout import describe_oversized_reports
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import Model
-from secagg.protocol.wire import BlobRef, compute_digest, create_blob_ref
+from secagg.protocol.wire import compute_digest, create_blob_ref
 from secagg.transport.errors import ErrorCode, RequestError
 
 
@@ -87,13 +87,7 @@ async def create_job(
         policy = _derive_first_policy(state, job, compute_digest(manifest), policy_values)
         if refusal := describe_oversized_reports(policy, Model(parts.trained)):
             raise ConfigurationError(refusal)
-        if other_job := await _find_job_with_model(client, status, model):
-            require_disclosure_acceptance(
-                f"starting from a model of the job {other_job}",
-                policy.sample_size,
-                state.roster,
-                is_accepted=accepts_disclosure,
-            )
+        _require_acceptance(state, policy, status.job_names, is_accepted=accepts_disclosure)
         if frozen and parts.frozen:
             await client.upload_base(frozen, parts.frozen, job)
         await client.upload_base(model, parts.trained, job)
@@ -131,16 +125,21 @@ def _derive_first_policy(
     return replace(policy, job=job)
 
 
-async def _find_job_with_model(
-    client: ClusterClient, status: ClusterStatus, model: BlobRef
-) -> str | None:
-    """Two jobs on one model get nearly equal updates, like a job that is reverted."""
-    for job in status.job_names:
-        for item in await client.select_job(job).list_manifests():
-            base = item.manifest.signed_base
-            if model.digest in (item.manifest.model.digest, base and base.model_digest):
-                return job
-    return None
+def _require_acceptance(
+    state: AuthorityState, policy: Policy, job_names: Sequence[str], *, is_accepted: bool
+) -> None:
+    """No comparison can rule out that two models get nearly equal updates, so none is made.
+
+    Either job's sum may be the later one, so the samples of every job must be random enough.
+    """
+    known_jobs = (job for job in job_names if job == DEFAULT_JOB or job in state.jobs)
+    for item in (policy, *(state.select_job(job).policy for job in known_jobs)):
+        require_disclosure_acceptance(
+            "a further job, if its model resembles another job's,",
+            item.sample_size,
+            state.roster,
+            is_accepted=is_accepted,
+        )
 
 
 async def _send_creation(client: ClusterClient, command: CreateJob) -> None:
