@@ -12,6 +12,7 @@ from secagg.site.agent import SiteAgent
 from secagg.site.job_agent import SiteJob
 from secagg.storage.ledger.entry import decode_entry
 from tests.deterministic.checker import Checker, require
+from tests.deterministic.environment import get_process_loop
 from tests.deterministic.workload import Workload
 from tests.deterministic.world import SiteMonitor, World
 
@@ -32,6 +33,8 @@ class JobWorld(World):
         self.workloads = {DEFAULT_JOB: self.workload, SECOND_JOB: workload}
         self.jobs_by_site = {}
         """By roster index, for the sites that do not run both jobs."""
+        self.links_by_process = {}
+        """Of the latest process of each name."""
         self._leader_name = ""
 
     @property
@@ -49,6 +52,10 @@ class JobWorld(World):
         self._leader_name = checker.state.leader
         self.log(f"{node} commits job={entry.job_id} version={checker.head_version}")
         self.on_progress(node)
+
+    async def _watch_state(self, links):
+        self.links_by_process[get_process_loop().name] = links
+        await super()._watch_state(links)
 
     async def _run_site(self, machine, index):
         first, *others = (

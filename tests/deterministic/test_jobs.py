@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import gc
 import math
 import random
 import shutil
@@ -17,6 +18,7 @@ from secagg.concurrency import get_core_count
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AbortReason, ArchiveJob
+from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import decode, encode
 from secagg.site.rounds.guard import GuardState
 from secagg.storage.files import read_state_file, write_state_file
@@ -166,6 +168,28 @@ def test_new_leader_continues_a_job_that_has_not_committed_for_long():
         world.wait_for_more_versions(1, 20)
 
 
+def test_archived_job_frees_its_model_on_every_node():
+    with open_job_world(layout=Layout(round_seconds=20, parameter_count=1000)) as world:
+        world.wait_for_more_versions(1, 20)
+
+        def count_held_models():
+            """Count the parsed copies of any version, wherever a process refers to them."""
+            gc.collect()
+            models = (item for item in gc.get_objects() if isinstance(item, Model))
+            return sum(item.parameter_count == 1001 and len(item.data) > 4000 for item in models)
+
+        assert count_held_models() >= len(world.nodes)
+        world.call_client(lambda client: client.send_command(ArchiveJob()), SECOND_JOB)
+        world.wait_for_more_versions(3, 20, [DEFAULT_JOB])
+        assert count_held_models() <= len(world.sites)
+        for links in world.links_by_process.values():
+            view = links.views[SECOND_JOB]
+            assert len(view.blobs[view.state.base_manifest.model.digest]) < 4000
+
+        world.call_client(lambda client: client.send_command(ArchiveJob(False)), SECOND_JOB)
+        world.wait_for_more_versions(2, 20)
+
+
 def test_lost_model_of_one_job_stops_only_that_job():
     with open_job_world(paused=True) as world:
         world.wait_for_more_versions(1, 20, [DEFAULT_JOB])
@@ -212,4 +236,6 @@ def test_checker_finds_the_stall_from_a_shared_blob_directory(monkeypatch):
     )
 
     with pytest.raises(ViolationError, match="liveness"), open_job_world() as world:
+        # The default job's attempt numbers then overtake those of the other job.
+        world.workloads[SECOND_JOB].max_training_seconds = 1.0
         world.wait_for_more_versions(3, 6)

@@ -71,9 +71,15 @@ def get_blob_path(attempt: int, digest: bytes) -> str:
     return f"/v1/blobs/{attempt}/{digest.hex()}"
 
 
+def _select_header(data: BytesLike) -> BytesLike:
+    """Return a model's header, in a buffer that does not keep its values in memory."""
+    size = get_header_size(data)
+    return data if len(data) == size else bytes(data[:size])
+
+
 class BlobReplicator:
     def __init__(self, local: BlobStore, peers: Peers, *, should_hold_model: bool = True) -> None:
-        """Without `should_hold_model`, a view has only the header of its base model."""
+        """Without `should_hold_model`, or of an archived job, a view has only a model header."""
         self.local, self._peers = local, peers
         self.progress = ReplicationProgress()
         self.federation_blobs = self
@@ -118,15 +124,18 @@ class BlobReplicator:
         required = list_required_blobs(state)
         if state.attempt is not None and not with_tables:
             required = [blob for blob in required if blob.attempt != state.attempt.number]
-        blobs = {
+        is_training = state.attempt is not None or not state.is_archived
+        model = None if self._should_hold_model and is_training else state.base_manifest.model
+        blobs: dict[bytes, BytesLike] = {
             blob.digest: data
             for blob in required
-            if (data := self._view_blobs.get(blob.digest)) is not None
+            if blob != model and (data := self._view_blobs.get(blob.digest)) is not None
         }
-        model = None if self._should_hold_model else state.base_manifest.model
-        if model is not None and previous is not None and state.keeps_header(previous.state):
+        if model and previous and previous.has_model and state.keeps_header(previous.state):
             # The next round need not wait for the new file.
-            blobs[model.digest] = previous.base_model.data
+            blobs[model.digest] = _select_header(
+                previous.blobs[previous.state.base_manifest.model.digest]
+            )
         missing = [blob for blob in required if blob.digest not in blobs]
         rosters = (state.roster, state.attempt.roster if state.attempt else None)
 
@@ -139,7 +148,16 @@ class BlobReplicator:
 
         contents = await asyncio.gather(*map(load_content, missing))
         for blob, data in zip(missing, contents, strict=True):
-            blobs[blob.digest] = self._view_blobs[blob.digest] = data
+            blobs[blob.digest] = data
+            if blob != model:
+                self._view_blobs[blob.digest] = data
+        return StateView(state, blobs, self._peers.config.authority_key, previous)
+
+    async def load_view_without_model(
+        self, state: ClusterState, previous: StateView | None
+    ) -> StateView:
+        roster = await self.federation_blobs.load_despite_disk_errors(state.roster)
+        blobs = {state.roster.digest: roster}
         return StateView(state, blobs, self._peers.config.authority_key, previous)
 
     async def load_blob(self, blob: BlobRef) -> memoryview:

@@ -38,5 +38,8 @@ async def load_view_or_abort(
                 "check the replicas' disks"
             )
             proposal = abort_attempt(view.state, view.run, AbortReason.TABLE_LOST, message, now)
-            await store.commit_proposal(proposal, now)
+            async with store.command_lock:  # A `StandbyDriver` may be changing this record.
+                if store.states[services.job] is not state:
+                    continue
+                await store.commit_proposal(proposal, now)
             logger.warning("attempt %d aborted: %s", view.run.attempt.number, message)

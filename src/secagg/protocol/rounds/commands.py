@@ -146,7 +146,8 @@ def _change_membership(view: StateView, command: ChangeMembership) -> Proposal:
         policy = verify_policy(view.authority_key, command.signed_policy or b"", state.job)
         _validate_serial("policy", policy.serial, view.policy.serial)
         _ = policy.parameters  # Raises if the policy is infeasible.
-        size_error = describe_oversized_reports(policy, view.base_model)
+        # Without the model, only the scheduler checks this, before it opens an attempt.
+        size_error = view.has_model and describe_oversized_reports(policy, view.base_model)
         if size_error and not view.report_size_error:
             raise ConfigurationError(size_error)
         state = replace(state, signed_policy=command.signed_policy)

@@ -5,6 +5,7 @@ from functools import cached_property, lru_cache
 
 import numpy as np
 
+from secagg.errors import UnavailableError
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.jobs import MAX_JOB_COUNT
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
@@ -51,6 +52,10 @@ def list_required_blobs(state: ClusterState) -> list[BlobRef]:
         if run.certificate is not None:
             blobs += list_share_tables(run)
     return blobs
+
+
+def describe_missing_model(job: str) -> str:
+    return f"the leader has not loaded the model of job={job!r} yet"
 
 
 class RunView:
@@ -214,7 +219,8 @@ class RunView:
 class StateView:
     """`blobs` holds at least `list_required_blobs(state)`. `previous` only saves parsing.
 
-    Of the base model, `blobs` may hold only the header, unless the view is the leader's.
+    Of the base model, `blobs` may hold only the header, unless the view is the leader's. If it
+    lacks the model, the view serves only commands, and has no `run` even if an attempt is open.
     """
 
     def __init__(
@@ -225,14 +231,15 @@ class StateView:
         self.policy = _verify_policy(authority_key, state.signed_policy, state.job)
         self.roster = self._load_roster(state.roster, previous)
         model = state.base_manifest.model
-        self.base_model: Model = (
-            previous.base_model
-            if previous and previous.state.base_manifest.model == model
-            else Model(blobs[model.digest], model.size)
-        )
+        self._base_model: Model | None = None
+        if (data := blobs.get(model.digest)) is not None:
+            is_parsed = previous is not None and previous.blobs.get(model.digest) is data
+            self._base_model = (
+                previous.base_model if previous and is_parsed else Model(data, model.size)
+            )
         self.next_sample = frozenset(unpack_indexes(state.next_sample or b""))
         self.run: RunView | None = None
-        if (attempt := state.attempt) is not None:
+        if (attempt := state.attempt) is not None and self.has_model:
             if previous and previous.run and previous.run.state.digest == attempt.run.digest:
                 context = previous.run.context
             else:
@@ -242,6 +249,16 @@ class StateView:
                     self._load_roster(attempt.roster, previous),
                 )
             self.run = RunView(attempt, context, self.base_model, blobs)
+
+    @property
+    def has_model(self) -> bool:
+        return self._base_model is not None
+
+    @property
+    def base_model(self) -> Model:
+        if self._base_model is None:
+            raise UnavailableError(describe_missing_model(self.state.job))
+        return self._base_model
 
     @cached_property
     def pacing(self) -> Pacing:
