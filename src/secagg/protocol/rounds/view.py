@@ -254,7 +254,7 @@ class StateView:
     def has_model(self) -> bool:
         return self._base_model is not None
 
-    @property
+    @cached_property
     def base_model(self) -> Model:
         if self._base_model is None:
             raise UnavailableError(describe_missing_model(self.state.job))
