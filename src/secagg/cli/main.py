@@ -24,6 +24,7 @@ from secagg.cli import (
     site_state,
     sites,
     status,
+    tasks,
     trainer_config,
 )
 from secagg.cli.audit import show_audit_log
@@ -44,6 +45,7 @@ app.command("dashboard")(dashboard.run_dashboard)
 app.command("simulate")(simulate.simulate_scenario)
 app.command("pause")(control.pause_training)
 app.command("resume")(control.resume_training)
+app.command("sum")(tasks.sum_task)
 app.command("audit")(show_audit_log)
 app.command("backup")(back_up_cluster)
 app.command("restore")(restore_cluster)
@@ -55,10 +57,12 @@ sites.app.command("check")(check_site)
 sites.app.add_typer(site_state.app, name="state")
 app.add_typer(sites.app, name="site")
 app.add_typer(jobs.app, name="job")
+app.add_typer(tasks.app, name="task")
 app.add_typer(models.app, name="model")
 app.add_typer(control.settings_app, name="settings")
 app.add_typer(trainer_config.app, name="config")
 app.add_typer(control.retry_app, name="retry")
+authority.app.command("regroup")(tasks.regroup_sites)
 app.add_typer(authority.app, name="authority")
 
 

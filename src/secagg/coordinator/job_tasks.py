@@ -12,6 +12,8 @@ async def run_for_each_job(
     list_jobs: Callable[[], Collection[str]],
     changed: Notifier,
     run_job: Callable[[str], Coroutine[Any, Any, object]],
+    *,
+    sets_logged_job: bool = True,
 ) -> NoReturn:
     """`changed` announces a new result of `list_jobs`. An exception of any task ends all."""
     tasks: dict[str, asyncio.Task[object]] = {}
@@ -23,7 +25,8 @@ async def run_for_each_job(
             changed.notify()
 
     async def run_named_job(job: str) -> None:
-        set_logged_job(job)
+        if sets_logged_job:  # The leader also runs its open tasks this way, by their IDs.
+            set_logged_job(job)
         await run_job(job)
 
     try:

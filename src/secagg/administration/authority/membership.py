@@ -32,6 +32,7 @@ from secagg.identity.issuance import CertificateRequest, get_issue_time_ns, read
 from secagg.identity.renewal import sign_renewal
 from secagg.protocol.credentials import format_holder, sign_renewals
 from secagg.protocol.membership import Roster, RosterEntry, sign_document
+from secagg.protocol.tasks.groups import extend_groups
 
 
 @dataclass(frozen=True)
@@ -49,7 +50,7 @@ def _list_organizations(entries: Iterable[RosterEntry]) -> list[str]:
     return [entry.organization for entry in entries if not entry.is_revoked]
 
 
-def _get_site_index(roster: Roster, site_id: str) -> int:
+def get_site_index(roster: Roster, site_id: str) -> int:
     if site_id not in roster.index_by_site_id:
         raise ConfigurationError(
             f"site_id={site_id!r} is not in the roster; `secagg authority list` prints the roster"
@@ -98,9 +99,14 @@ def _sign_membership(
             for old, new in zip(old_roster.sites, entries, strict=False)
             if old.identity_key != new.identity_key
         )
-        roster = Roster(
-            old_roster.federation_id, old_roster.serial + 1, tuple(entries), replaced_keys
+        roster = replace(
+            old_roster,
+            serial=old_roster.serial + 1,
+            sites=tuple(entries),
+            replaced_keys=replaced_keys,
         )
+        if roster.groups:  # Scheduled evaluations count new sites without a further command.
+            roster = replace(roster, groups=extend_groups(roster))
         state = replace(state, signed_roster=sign_document(authority.signing_key, roster))
     return Decision(state, notes=notes)
 
@@ -126,7 +132,7 @@ def revoke_sites(
 ) -> Decision:
     entries = list(state.roster.sites)
     for site_id in site_ids:
-        index = _get_site_index(state.roster, site_id)
+        index = get_site_index(state.roster, site_id)
         entries[index] = replace(entries[index], is_revoked=True)
     return _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
 
@@ -307,7 +313,7 @@ def renew_certificates(
     """Issue new certificates for the enrolled keys, and sign them for delivery by the cluster."""
     requests = []
     for site_id in site_ids:
-        entry = state.roster.sites[_get_site_index(state.roster, site_id)]
+        entry = state.roster.sites[get_site_index(state.roster, site_id)]
         if entry.is_revoked:
             raise ConfigurationError(f"{site_id} is revoked; it must enroll again with a new key")
         key = Ed25519PublicKey.from_public_bytes(entry.identity_key)

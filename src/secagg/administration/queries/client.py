@@ -34,7 +34,7 @@ from secagg.identity.renewal import apply_credentials
 from secagg.model_parts import iterate_joined_chunks
 from secagg.protocol import chain, wire
 from secagg.protocol.incarnation import RecoveryMark
-from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix, validate_job_name
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix, get_job_path, validate_job_name
 from secagg.protocol.manifest import Evidence, Manifest, get_frozen_path
 from secagg.protocol.membership import Roster, verify_roster
 from secagg.protocol.messages import Credentials, Endpoint
@@ -60,6 +60,7 @@ from secagg.transport.client import (
     Params,
     read_limited,
 )
+from secagg.transport.errors import ErrorCode, RequestError
 from secagg.transport.job_client import create_job_client
 
 MANIFEST_PAGE_SIZE = 1000
@@ -168,7 +169,7 @@ class ClusterClient:
             endpoint, "GET", path, params=params, timeout_seconds=timeout_seconds
         )
 
-    async def _get_document(
+    async def get_document(
         self,
         path: str,
         parse: Callable[[bytes], T],
@@ -196,7 +197,7 @@ class ClusterClient:
             self._require_version(status.head_version, self.watermark.read_version())
             return status
 
-        status = await self._get_document("/v1/status", parse_status)
+        status = await self.get_document("/v1/status", parse_status)
         self.watermark.record_version(status.head_version)
         self.watermark.record_recovery(RecoveryMark(status.recovery_nonce, status.epoch))
         await apply_credentials(self.directory, Credentials(status.signed_revocations))
@@ -334,7 +335,7 @@ class ClusterClient:
     async def list_entries(self, start: EntryId, stop: EntryId | None) -> list[Entry]:
         """Return the ledger entry `start` and some of its predecessors, which end before `stop`."""
         params = {"start": str(start)} | ({"stop": str(stop)} if stop else {})
-        return await self._get_document(
+        return await self.get_document(
             "/v1/ledger", lambda body: _parse_entries(body, start), params
         )
 
@@ -353,7 +354,7 @@ class ClusterClient:
                 raise UnavailableError(f"a replica does not have version {start} yet")
             return [parse_item(version, item) for version, item in enumerate(items, start)]
 
-        return await self._get_document(
+        return await self.get_document(
             path, parse_page, {"start": start, "limit": limit}, retry_missing=retry_missing
         )
 
@@ -487,24 +488,24 @@ class ClusterClient:
             for item in manifests
         ]
 
-    async def _get_by_digest(self, path: str, digest: bytes, description: str) -> bytes:
+    async def get_by_digest(self, path: str, digest: bytes, description: str) -> bytes:
         def verify_digest(data: bytes) -> bytes:
             wire.verify_digest(data, digest, description)
             return data
 
-        return await self._get_document(f"{path}/{digest.hex()}", verify_digest)
+        return await self.get_document(f"{path}/{digest.hex()}", verify_digest)
 
     async def list_rosters(self) -> list[wire.BlobRef]:
         """Return every roster that the cluster has installed."""
-        return await self._get_document(
+        return await self.get_document(
             "/v1/rosters", lambda data: wire.decode(data, list[wire.BlobRef])
         )
 
     async def get_signed_roster(self, digest: bytes) -> bytes:
-        return await self._get_by_digest("/v1/rosters", digest, "roster")
+        return await self.get_by_digest("/v1/rosters", digest, "roster")
 
     async def get_signed_renewals(self, digest: bytes) -> bytes:
-        return await self._get_by_digest("/v1/renewals", digest, "the list of renewals")
+        return await self.get_by_digest("/v1/renewals", digest, "the list of renewals")
 
     async def get_roster(self, digest: bytes) -> Roster:
         if digest not in self._rosters:
@@ -526,7 +527,7 @@ class ClusterClient:
         def parse_records(data: bytes) -> list[AttemptRecord]:
             return wire.decode(data, list[AttemptRecord])
 
-        return await self._get_document(
+        return await self.get_document(
             "/v1/attempts", parse_records, {"start": start, "limit": limit}
         )
 
@@ -543,7 +544,7 @@ class ClusterClient:
         records: list[AuditRecord] = []
         corrupt_keys: set[str] = set()
         while True:
-            page = await self._get_document("/v1/audit", parse_page, {"start": start})
+            page = await self.get_document("/v1/audit", parse_page, {"start": start})
             corrupt_keys.update(page.corrupt_keys)
             if not page.records:
                 return AuditPage(tuple(records), tuple(sorted(corrupt_keys)))
@@ -552,7 +553,7 @@ class ClusterClient:
 
     async def install_renewal(self) -> None:
         """Install this directory's renewed certificate, if the cluster has one."""
-        credentials = await self._get_document(
+        credentials = await self.get_document(
             "/v1/credentials", lambda data: wire.decode(data, Credentials)
         )
         await apply_credentials(self.directory, credentials)
@@ -588,9 +589,34 @@ class ClusterClient:
 
         It is for `ChangeBase`, or for the `CreateJob` of `new_job`.
         """
-        client = create_job_client(self._node_client, new_job or self.job)
+        path = get_job_path(new_job or self.job, f"/v1/bases/{blob.digest.hex()}")
+        await self.upload_file(path, data)
+
+    async def post_document(self, path: str, document: object) -> None:
+        """Send an idempotent request that concerns no job. A node that is `BUSY` makes progress."""
+
+        async def send(endpoint: Endpoint) -> bool:
+            try:
+                await self._node_client.request(
+                    endpoint,
+                    "POST",
+                    path,
+                    body=wire.encode(document),
+                    timeout_seconds=self.timeout_seconds,
+                )
+            except RequestError as error:
+                if error.code is not ErrorCode.BUSY:
+                    raise
+                return False
+            return True
+
+        while not await self._request_first(send):
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def upload_file(self, path: str, data: wire.BytesLike) -> None:
+        """Store `data` on one healthy replica."""
+        client = self._node_client
         deadline = asyncio.get_running_loop().time() + self.timeout_seconds
-        path = f"/v1/bases/{blob.digest.hex()}"
         while True:
             nodes, causes = (await self.get_status()).nodes, ""
             lost_names = {node.name for node in nodes if node.degradation or not node.is_connected}

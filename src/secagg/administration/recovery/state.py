@@ -59,6 +59,7 @@ def create_recovered_state(
         first_prunable_attempt=attempt_count + 1,
         settings=replace(state.settings, paused=True),
         signed_waivers=(),
+        open_tasks=(),
     )
 
 

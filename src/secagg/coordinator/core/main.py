@@ -21,6 +21,7 @@ from secagg.coordinator.ledger.scrub import LedgerScrubber
 from secagg.coordinator.probes import Probes
 from secagg.coordinator.services import ProcessServices
 from secagg.coordinator.storage_status import REPAIR_STATUS_PATH
+from secagg.coordinator.tasks.files import prune_task_files_forever
 from secagg.storage.ledger.directory import open_node_ledger
 from secagg.storage.store import Store
 
@@ -43,6 +44,7 @@ async def run_core(services: ProcessServices, store: Store | None, worker_count:
         ),
         *services.list_loops(),
         ingest.run(),
+        prune_task_files_forever(services),
         metrics.run(),
         Probes(services.default_job, None if services.is_read_only else store).run(),
         services.run_for_each_job(lambda job: BlobPruner(job).run()),

@@ -38,6 +38,7 @@ from secagg.coordinator.ledger.writer import LedgerWriter
 from secagg.coordinator.link_heartbeats import MAX_MISSED_TICKS
 from secagg.coordinator.link_messages import LINK_PATH, Hints
 from secagg.coordinator.services import ProcessServices
+from secagg.coordinator.tasks.service import TaskService, list_leader_task_routes
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.health import Degradations, Judge, NodeSample
 from secagg.protocol.jobs import DEFAULT_JOB, describe_unknown_job
@@ -72,6 +73,7 @@ class Leadership:
         self._drivers: dict[str, Driver] = {}
         """By job. One whose model no replica can supply has none, and delays no other."""
         self._joint_draw = JointDraw()
+        self._tasks: TaskService | None = None
         self._unloadable_jobs: set[str] = set()
         self._suspected_epoch = 0
 
@@ -79,6 +81,7 @@ class Leadership:
         return [
             web.get(LINK_PATH, self._hub.handle_link),
             web.post("/v1/checkpoints", self.commit_checkpoint),
+            *list_leader_task_routes(self._get_tasks),
             *add_job_paths(
                 [
                     web.get("/v1/status", self.send_status),
@@ -123,6 +126,16 @@ class Leadership:
         if self._term is None:
             raise UnavailableError("this replica is not the leader")
         return self._term
+
+    def _get_tasks(self) -> TaskService:
+        if self._tasks is None:
+            raise UnavailableError("this replica is not the leader")
+        return self._tasks
+
+    def _list_present_sites(self) -> set[int]:
+        now = self._links.clock.get_time()
+        presences = (driver.leader.presence for driver in self._drivers.values())
+        return {index for presence in presences for index in presence.list_available_sites(now)}
 
     def _get_driver(self, job: str) -> Driver:
         job_names = self._get_term().federation.job_names
@@ -263,7 +276,7 @@ class Leadership:
         except (SupersededError, UnavailableError) as error:
             logger.log(logging.INFO if self._term else logging.DEBUG, "not leading: %s", error)
         finally:
-            self._term = None
+            self._term = self._tasks = None
             self._drivers.clear()
             self._joint_draw = JointDraw()
             self._unloadable_jobs.clear()
@@ -309,6 +322,7 @@ class Leadership:
         self._hub.begin_takeover(self._services.peers)
         await self._aggregators.load_records(writer)
         self._term = term
+        self._tasks = TaskService(self._services, term, self._list_present_sites)
         await run_until_first_raises(
             run_for_each_job(
                 lambda: term.states.keys(),
@@ -316,6 +330,7 @@ class Leadership:
                 lambda job: self._drive_job(term, job, previous_hints.get(job, Hints())),
             ),
             self._aggregators.run(writer),
+            self._tasks.run(),
         )
 
     async def _drive_job(self, term: StateStore, job: str, previous_hints: Hints) -> NoReturn:

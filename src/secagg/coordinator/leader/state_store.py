@@ -9,12 +9,14 @@ from msgspec.structs import replace
 from secagg.concurrency import Notifier
 from secagg.coordinator.ledger.tail import SupersededError
 from secagg.coordinator.ledger.writer import LedgerWriter
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.rounds.state import ClusterState, FederationState, get_version_key
 from secagg.protocol.rounds.transitions import Proposal, stamp_state
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.wire import FORMAT_VERSION, encode
 
 _COMMAND_TOKEN_BYTES = 16
+FederationChange = Callable[[ClusterState], Proposal | None]
 
 
 class StateRecord:
@@ -29,8 +31,8 @@ class StateRecord:
 class StateStore:
     """The committed states during one term of one leader. It orders the commits of all drivers.
 
-    Only a job's own driver changes its record. Only the claim of the epoch and commands change the
-    federation's, and a command holds `command_lock` from reading its state until its commit.
+    Only a job's own driver changes its record. Only the claim of the epoch, commands and tasks
+    change the federation's. The last two hold `command_lock` from reading a state until the commit.
     """
 
     def __init__(
@@ -69,20 +71,38 @@ class StateStore:
             if self.ledger.has_record(key) and await self.ledger.get_record(key) != value:
                 raise SupersededError(f"the ledger already has another record of key={key!r}")
         async with self._commit_lock:
-            state = self._stamp_state(proposal.state, now, changes_federation)
-            version_key = get_version_key(state.head_manifest.version, state.job)
-            await self._writer.commit_entry(
-                encoded := encode(state),
-                proposal.records,
-                proposal.deleted_keys,
-                has_version=version_key in proposal.records,
-                job=state.job,
-            )
-            self.federation = state = StateRecord(encoded).state
-            self.states = {job: item.adopt_federation(state) for job, item in self.states.items()}
-            self.states[state.job] = state
-            self._broadcast_state(state.job, encoded)
-            self.changed.notify()
+            await self._commit_state(proposal, now, changes_federation)
+
+    async def commit_federation_change(
+        self, change: FederationChange, get_time: Callable[[], float]
+    ) -> None:
+        """Commit without any driver, so that no round waits for more than this one entry.
+
+        `change` gets the newest state of a job, and may alter only the federation's fields.
+        """
+        async with self.command_lock, self._commit_lock:
+            if (proposal := change(self.states[DEFAULT_JOB])) is not None:
+                await self._commit_state(proposal, get_time(), changes_federation=True)
+
+    async def commit_records(self, records: Mapping[str, bytes]) -> None:
+        """Add records without a change of any state."""
+        await self._writer.commit_entry(None, records)
+
+    async def _commit_state(self, proposal: Proposal, now: float, changes_federation: bool) -> None:
+        state = self._stamp_state(proposal.state, now, changes_federation)
+        version_key = get_version_key(state.head_manifest.version, state.job)
+        await self._writer.commit_entry(
+            encoded := encode(state),
+            proposal.records,
+            proposal.deleted_keys,
+            has_version=version_key in proposal.records,
+            job=state.job,
+        )
+        self.federation = state = StateRecord(encoded).state
+        self.states = {job: item.adopt_federation(state) for job, item in self.states.items()}
+        self.states[state.job] = state
+        self._broadcast_state(state.job, encoded)
+        self.changed.notify()
 
     def _stamp_state(
         self, state: ClusterState, now: float, changes_federation: bool

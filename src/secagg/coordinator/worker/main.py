@@ -24,15 +24,18 @@ from secagg.coordinator.probes import create_probe_route
 from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.services import NodeServices, ProcessServices
 from secagg.coordinator.supervisor.status_route import create_supervisor_route
+from secagg.coordinator.tasks.relay import TaskRelay
 from secagg.coordinator.unmasking import list_unmasking_routes
 from secagg.coordinator.worker.admission import Admission, get_connection
 from secagg.coordinator.worker.head_documents import HeadDocumentLoader
 from secagg.coordinator.worker.queries import QueryHandlers
 from secagg.coordinator.worker.session_router import SessionRouter
 from secagg.coordinator.worker.sessions import SessionHub
+from secagg.coordinator.worker.task_queries import TaskQueryHandlers
 from secagg.coordinator.worker.uploads import UploadHandlers
 from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.incarnation import MAX_ATTEMPT
+from secagg.protocol.tasks.messages import get_task_session_path
 from secagg.protocol.wire import BlobRef, decode
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -103,10 +106,14 @@ async def run_worker(services: ProcessServices) -> None:
         job_services = services.get_job(job)
         return [*list_blob_routes(job_services.blobs), *MirrorRecovery(job_services).list_routes()]
 
+    @functools.cache
+    def get_queries(job: str) -> QueryHandlers:
+        return QueryHandlers(services.get_job(job), ingest)
+
     def list_site_routes(job: str) -> list[web.RouteDef]:
         job_services = services.get_job(job)
         uploads = UploadHandlers(job_services, admission, ingest, MirrorRecovery(job_services))
-        return [*uploads.list_routes(), *QueryHandlers(job_services, ingest).list_routes()]
+        return [*uploads.list_routes(), *get_queries(job).list_routes()]
 
     async def admit_job(request: web.Request, job: str) -> None:
         """An operator uploads a job's model before the command that creates the job."""
@@ -131,6 +138,10 @@ async def run_worker(services: ProcessServices) -> None:
     site_server = serve_forever(
         [
             web.get("/v1/session", router.handle_session),
+            web.get(
+                get_task_session_path("{task_id}"), TaskRelay(services, admission).handle_session
+            ),
+            *TaskQueryHandlers(services, get_queries).list_routes(),
             *add_job_paths([create_supervisor_route(services.directory)]),
             *list_job_routes(list_site_routes, admit_job),
         ],

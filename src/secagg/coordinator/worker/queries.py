@@ -43,7 +43,7 @@ _MIN_QUERY_BYTES = 64 * 1024
 """What a query with a smaller response counts as."""
 
 
-def _pace_queries(handler: Handler) -> Handler:
+def pace_queries(handler: Handler) -> Handler:
     """Bound the work that one site causes in a core process, which also drives the round."""
 
     async def handle_query(request: web.Request) -> web.StreamResponse:
@@ -75,26 +75,26 @@ class QueryHandlers:
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get("/v1/head", self.send_head),
-            web.get("/v1/versions", _pace_queries(self.send_manifests)),
+            web.get("/v1/versions", pace_queries(self.send_manifests)),
             web.get("/v1/versions/{version}/{part:model|delta|evidence}", self.send_version_part),
             web.get("/v1/versions/{version}/base", self.send_base),
             web.get("/v1/versions/{version}/frozen/{digest}", self.send_frozen_part),
             web.put("/v1/bases/{digest}", self.receive_base),
             web.get("/v1/catch-ups/{base}/{version}", self.send_catch_up),
             web.get("/v1/catch-ups/{base}/{version}/{digest}", self.send_catch_up),
-            web.get("/v1/evidence", _pace_queries(self.send_evidence_page)),
+            web.get("/v1/evidence", pace_queries(self.send_evidence_page)),
             web.get("/v1/tags", self.send_tags),
             web.get("/v1/policy", self.send_policy),
             web.get("/v1/rosters", self.send_roster_list),
             web.get("/v1/rosters/{digest}", self.send_roster),
             web.get("/v1/renewals/{digest}", self.send_renewals),
-            web.get("/v1/attempts", _pace_queries(self.send_attempts)),
-            web.get("/v1/status", _pace_queries(self.send_status)),
-            web.get("/v1/storage", _pace_queries(self.send_storage_status)),
+            web.get("/v1/attempts", pace_queries(self.send_attempts)),
+            web.get("/v1/status", pace_queries(self.send_status)),
+            web.get("/v1/storage", pace_queries(self.send_storage_status)),
             web.get("/v1/replicas", self.send_replicas),
             web.get("/v1/vote", self.confirm_vote),
-            web.get("/v1/audit", _pace_queries(self.send_audit_records)),
-            web.get(LEDGER_PATH, _pace_queries(self.send_ledger_page)),
+            web.get("/v1/audit", pace_queries(self.send_audit_records)),
+            web.get(LEDGER_PATH, pace_queries(self.send_ledger_page)),
             web.get("/v1/credentials", self.send_credentials),
             web.post("/v1/commands", self.forward_command),
         ]
@@ -140,6 +140,25 @@ class QueryHandlers:
             raise RequestError(ErrorCode.NOT_FOUND, f"version {version} has no such frozen part")
         with _report_missing_file(manifest, "frozen part"):
             reader = await self._services.blobs.open_blob(manifest.frozen)
+        return await self._send_in_background(request, reader)
+
+    async def send_task_file(
+        self, request: web.Request, blob: BlobRef, version: int | None
+    ) -> web.StreamResponse:
+        """Send a file of an evaluation. With `version`, it is a model that may need a rebuild."""
+        manifest = None if version is None else await self._catalog.get_manifest(version)
+        if manifest is None or manifest.model != blob:
+            reader: BlobReader | memoryview = await self._services.blobs.open_blob(blob)
+        else:
+            reader = await self._open_part(manifest, "model")
+        if isinstance(reader, memoryview):
+            return await send_bytes(request, reader)
+        return await self._send_in_background(request, reader)
+
+    async def _send_in_background(
+        self, request: web.Request, reader: BlobReader
+    ) -> web.StreamResponse:
+        """A client that states its rate waits behind every download of a round."""
         if "rate" not in request.query:
             return await send_blob(request, reader)
         rate = parse_integer(request, "rate")
@@ -162,7 +181,7 @@ class QueryHandlers:
         return await self._send_blob(request, reader, manifest)
 
     async def receive_base(self, request: web.Request) -> web.Response:
-        _require_operator(request)
+        require_operator(request)
         await self._services.blobs.receive_blob(0, parse_digest(request, "digest"), request.content)
         return web.Response()
 
@@ -246,7 +265,7 @@ class QueryHandlers:
         return web.Response(body=state.signed_policy)
 
     async def send_roster_list(self, request: web.Request) -> web.Response:
-        _require_operator(request)
+        require_operator(request)
         return create_response(await self._catalog.list_rosters())
 
     async def send_roster(self, request: web.Request) -> web.StreamResponse:
@@ -288,10 +307,12 @@ class QueryHandlers:
         return create_response([decode(record, AttemptRecord) for record in records[:limit]])
 
     async def send_status(self, request: web.Request) -> web.Response:
-        return await self._forward(request, None, 5.0)
+        return await self.forward_request(request, None, 5.0)
 
     async def send_audit_records(self, request: web.Request) -> web.Response:
-        return await self._forward(request, None, 5.0, {"start": request.query.get("start", "0")})
+        return await self.forward_request(
+            request, None, 5.0, {"start": request.query.get("start", "0")}
+        )
 
     async def send_ledger_page(self, request: web.Request) -> web.Response:
         config, peers = self._services.config, self._services.peers
@@ -313,11 +334,11 @@ class QueryHandlers:
         return create_response(await build_storage_status(self._services))
 
     async def send_replicas(self, request: web.Request) -> web.Response:
-        _require_operator(request)
+        require_operator(request)
         return create_response(self._services.config.replicas)
 
     async def confirm_vote(self, request: web.Request) -> web.Response:
-        _require_operator(request)
+        require_operator(request)
         peers = self._services.peers
         core = peers.get_core_endpoint(self._services.config.address)
         await peers.client.request(core, "GET", request.path)
@@ -326,13 +347,13 @@ class QueryHandlers:
         return create_response(await asyncio.to_thread(certificate_path.read_bytes))
 
     async def forward_command(self, request: web.Request) -> web.Response:
-        _require_operator(request)
+        require_operator(request)
         identity = get_connection(request).identity
         body = await read_body(request, MAX_COMMAND_BYTES)
         params = {"operator": identity.name, "key": identity.fingerprint}
-        return await self._forward(request, body, 30.0, params)
+        return await self.forward_request(request, body, 30.0, params)
 
-    async def _forward(
+    async def forward_request(
         self,
         request: web.Request,
         body: bytes | None,
@@ -350,7 +371,7 @@ class QueryHandlers:
         return web.Response(body=answer)
 
 
-def _require_operator(request: web.Request) -> None:
+def require_operator(request: web.Request) -> None:
     if get_connection(request).identity.role != "operator":
         raise RequestError(ErrorCode.FORBIDDEN, "only an operator can send commands")
 

@@ -49,6 +49,7 @@ from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.tags import Tag
+from secagg.protocol.tasks.request import OpenTask
 from secagg.protocol.vector.forecast import Forecast
 from secagg.protocol.vector.outliers import Limits, Size
 from secagg.protocol.vector.size_report import SizeSummary
@@ -250,6 +251,8 @@ class FederationState(Document, frozen=True, kw_only=True):
     """Drawn by the latest `recover` or `restore`. States with two nonces are of two histories."""
     signed_incarnation: bytes = b""
     """The authority's `Incarnation` for `recovery_nonce`, or empty until it has signed one."""
+    open_tasks: tuple[OpenTask, ...] = ()
+    """The sums and evaluations that have no record yet, oldest first."""
 
     @property
     def awaits_incarnation(self) -> bool:

@@ -74,7 +74,7 @@ class TaskWithdrawal(Message, frozen=True):
 
 
 class TaskDismissal(Message, frozen=True):
-    """The leader needs nothing further from this process."""
+    """The leader omits the site from the task."""
 
     reason: TaskExclusion
     encoded_layout: bytes = b""

@@ -98,6 +98,14 @@ class TaskStatus(Document, frozen=True, kw_only=True):
     awaited_site_ids: tuple[str, ...]
     """The first of them."""
 
+    def describe_wait(self) -> str:
+        names = [
+            *self.awaited_site_ids,
+            *["..."] * (self.awaited_site_count > len(self.awaited_site_ids)),
+        ]
+        sites = f"{self.awaited_site_count} site(s)" + (f": {', '.join(names)}" if names else "")
+        return f"Task {self.name} is in step {self.step}, and waits for {sites}"
+
 
 def get_task_key(task_id: bytes) -> str:
     return _RECORD_KEY_PREFIX + task_id.hex()

@@ -31,16 +31,22 @@ class AuditLog:
         """The file's inode and size after the last successful record of this process."""
 
     async def record_event(self, event: str, context: RunContext, **details: object) -> None:
-        """Return once the line is durable, which usually takes one fsync."""
         descriptor = context.descriptor
+        await self.record_entry(
+            event,
+            attempt=descriptor.attempt,
+            kind=descriptor.kind,
+            base_version=descriptor.base_version,
+            run=context.digest.hex(),
+            **details,
+        )
+
+    async def record_entry(self, event: str, **details: object) -> None:
+        """Return once the line is durable, which usually takes one fsync."""
         entry = {
             "format_version": _FORMAT_VERSION,
             "time": round(time.time(), 3),
             "event": event,
-            "attempt": descriptor.attempt,
-            "kind": descriptor.kind,
-            "base_version": descriptor.base_version,
-            "run": context.digest.hex(),
             **details,
         }
         line = msgspec.json.encode(entry) + b"\n"

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from secagg.configuration import ClientDirectory, list_stored_jobs
 from secagg.errors import ProtocolError
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.descriptor import SampleContext
 from secagg.protocol.membership import Roster
 
 ROSTER_FILE_NAME = "roster.bin"
@@ -16,11 +16,14 @@ ROSTER_FILE_NAME = "roster.bin"
 
 def reject_revoked_keys(
     directory: ClientDirectory,
-    job: str,
-    context: RunContext,
+    job: str | None,
+    context: SampleContext,
     parse_roster: Callable[[bytes], Roster],
 ) -> None:
-    """Raise if another job has stored a later roster that revokes a key of this run's sample."""
+    """Raise if another job has stored a later roster that revokes a key of this run's sample.
+
+    A task belongs to no `job`, and respects the rosters of all.
+    """
     for other_job in list_stored_jobs(directory.data_directory):
         if other_job == job:
             continue

@@ -1,0 +1,187 @@
+"""The authority signs a task, submits it and waits for its result."""
+
+import asyncio
+import dataclasses
+import os
+import time
+from collections.abc import Callable, Mapping, Sequence
+
+from secagg.administration.authority.groups import form_groups, require_usable_group
+from secagg.administration.authority.record import lock_authority
+from secagg.administration.control.synchronization import commit_decision
+from secagg.administration.directories import FederationDirectory
+from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.tasks import TaskResult, format_task_id, load_task_result
+from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.membership import Policy, Roster, TrainerConfig, verify_policy
+from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE
+from secagg.protocol.signatures import sign_payload
+from secagg.protocol.tasks.groups import extend_groups
+from secagg.protocol.tasks.records import TaskRecord, TaskStatus
+from secagg.protocol.tasks.request import (
+    MAX_MODEL_COUNT,
+    MAX_REQUEST_BYTES,
+    MAX_TIMEOUT_SECONDS,
+    TASK_ID_BYTES,
+    AuthorizedTask,
+    TaskModel,
+    TaskRequest,
+    create_task_id,
+    validate_task_name,
+)
+from secagg.protocol.wire import BlobRef, BytesLike, decode, encode
+
+DEFAULT_TASK_TIMEOUT_SECONDS = 300.0
+_POLL_SECONDS = 0.05
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class TaskOptions:
+    accepts_disclosure: bool = False
+    """Count every site that answers, instead of only complete fixed groups."""
+    sample_size: int | None = None
+    """Use about this many sites. None uses all."""
+    min_site_count: int = MIN_SAMPLE_SIZE
+    max_colluding_sites: int | None = None
+    """None takes that of the job's policy."""
+    timeout_seconds: float = DEFAULT_TASK_TIMEOUT_SECONDS
+    """The time for each site's function, including the download of any models."""
+
+    def __post_init__(self) -> None:
+        for name, minimum in (
+            ("sample_size", MIN_SAMPLE_SIZE),
+            ("min_site_count", MIN_SAMPLE_SIZE),
+            ("max_colluding_sites", 0),
+        ):
+            value = getattr(self, name)
+            if value is not None and not minimum <= value <= MAX_SAMPLE_SIZE:
+                raise ConfigurationError(
+                    f"{name}={value} is invalid: expected {minimum} to {MAX_SAMPLE_SIZE}"
+                )
+        if not 0 < self.timeout_seconds <= MAX_TIMEOUT_SECONDS:
+            raise ConfigurationError(
+                f"timeout_seconds={self.timeout_seconds} is invalid: expected more than 0, and at "
+                f"most {MAX_TIMEOUT_SECONDS:.0f}"
+            )
+
+
+async def ensure_groups(directory: FederationDirectory, timeout_seconds: float) -> Sequence[str]:
+    """Sign and install the groups of the sites that are in none. Return notes for the operator."""
+    return (await commit_decision(directory, form_groups, timeout_seconds)).notes
+
+
+def _create_request(
+    name: str,
+    models: Sequence[TaskModel],
+    config: TrainerConfig,
+    options: TaskOptions,
+    policy: Policy,
+    roster: Roster,
+) -> TaskRequest:
+    colluder_count = options.max_colluding_sites
+    request = TaskRequest(
+        federation_id=policy.federation_id,
+        task_id=create_task_id(time.time(), os.urandom(TASK_ID_BYTES)),
+        job=policy.job,
+        name=validate_task_name(name),
+        models=tuple(models),
+        config=config,
+        timeout_seconds=float(options.timeout_seconds),
+        sample_size=options.sample_size,
+        accepts_disclosure=options.accepts_disclosure,
+        min_site_count=options.min_site_count,
+        min_organizations=policy.min_organizations,
+        max_colluding_sites=policy.max_colluding_sites
+        if colluder_count is None
+        else colluder_count,
+        threat_model=policy.threat_model,
+        min_roster_serial=roster.serial,
+    )
+    if len(models) > MAX_MODEL_COUNT:
+        raise ConfigurationError(f"model_count={len(models)}, expected at most {MAX_MODEL_COUNT}")
+    if (size := len(encode(request))) > MAX_REQUEST_BYTES:
+        raise ConfigurationError(
+            f"the request has {size} bytes, expected at most {MAX_REQUEST_BYTES}; "
+            "shorten its configuration"
+        )
+    return decode(encode(request), TaskRequest)
+
+
+async def submit_task(
+    client: ClusterClient,
+    directory: FederationDirectory,
+    name: str,
+    *,
+    models: Sequence[TaskModel] = (),
+    files: Mapping[BlobRef, BytesLike] | None = None,
+    config: TrainerConfig | None = None,
+    options: TaskOptions | None = None,
+) -> TaskRequest:
+    """Open a task with the privacy parameters of `client.job`. `files` are its candidates."""
+    options = options or TaskOptions()
+    validate_task_name(name)
+    status = await client.get_status()
+    roster = await client.get_roster(status.roster_digest)
+    if not options.accepts_disclosure:
+        if extend_groups(roster) != roster.groups:
+            await ensure_groups(directory, client.timeout_seconds)
+            roster = await client.get_roster((await client.get_status()).roster_digest)
+        require_usable_group(roster)
+    policy = verify_policy(client.directory.config.authority_key, status.signed_policy, client.job)
+    with lock_authority(directory) as authority:
+        if authority.read_state().roster.serial > roster.serial:
+            raise ConfigurationError(
+                "the cluster lacks the newest roster; run `secagg authority sync` first"
+            )
+        request = _create_request(name, models, config or {}, options, policy, roster)
+        signature = sign_payload(authority.signing_key, "task", encode(request))
+    for blob, data in (files or {}).items():
+        await client.upload_file(f"/v1/tasks/files/{blob.digest.hex()}", data)
+    await client.post_document("/v1/tasks", AuthorizedTask(encode(request), signature))
+    return request
+
+
+async def wait_for_record(
+    client: ClusterClient,
+    request: TaskRequest,
+    report_status: Callable[[TaskStatus], None] = lambda status: None,
+) -> TaskRecord:
+    def parse_outcome(data: bytes) -> tuple[TaskRecord | None, TaskStatus | None]:
+        record, status = decode(data, tuple[TaskRecord | None, TaskStatus | None])
+        if record is not None and record.request != request:
+            raise ProtocolError("the record is of another request")
+        return record, status
+
+    while True:
+        try:
+            path = f"/v1/tasks/{request.task_id.hex()}/outcome"
+            record, status = await client.select_job(DEFAULT_JOB).get_document(path, parse_outcome)
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"{error}\nThe task {format_task_id(request.task_id)} may still end with a result, "
+                "which `secagg task list` then shows."
+            ) from None
+        if record is not None:
+            return record
+        if status is not None:
+            report_status(status)
+        await asyncio.sleep(_POLL_SECONDS)
+
+
+async def run_task(
+    client: ClusterClient,
+    directory: FederationDirectory,
+    name: str,
+    *,
+    models: Sequence[TaskModel] = (),
+    files: Mapping[BlobRef, BytesLike] | None = None,
+    config: TrainerConfig | None = None,
+    options: TaskOptions | None = None,
+    report_status: Callable[[TaskStatus], None] = lambda status: None,
+) -> TaskResult:
+    """Return the verified result, or raise `TaskFailedError` with the cause and its remedy."""
+    request = await submit_task(
+        client, directory, name, models=models, files=files, config=config, options=options
+    )
+    return await load_task_result(client, await wait_for_record(client, request, report_status))

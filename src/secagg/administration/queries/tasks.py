@@ -1,0 +1,112 @@
+"""Reads the records and the results of tasks. Both work without a quorum."""
+
+from dataclasses import dataclass
+
+from secagg.administration.queries.client import ClusterClient
+from secagg.errors import ConfigurationError, ProtocolError, SecaggError
+from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.membership import Roster
+from secagg.protocol.task_values import Layout
+from secagg.protocol.tasks.failures import describe_exclusions
+from secagg.protocol.tasks.records import (
+    TaskExclusion,
+    TaskRecord,
+    join_evidence,
+    verify_task_evidence,
+)
+from secagg.protocol.tasks.request import TaskRequest, verify_task
+from secagg.protocol.wire import decode, unpack_indexes
+
+SHORT_ID_LENGTH = 8
+"""Commands print and accept the end of a task's hexadecimal ID, because its start is a time."""
+
+
+class TaskFailedError(SecaggError):
+    """The task has ended without a result."""
+
+
+@dataclass(frozen=True, repr=False)
+class TaskResult:
+    record: TaskRecord
+    layout: Layout
+    total: bytes
+    """For `decode_sums`."""
+    site_ids: list[str]
+    """The sites in the sum, as the committee has certified them."""
+    roster: Roster
+
+    @property
+    def request(self) -> TaskRequest:
+        return self.record.request
+
+    def list_excluded_sites(self) -> dict[TaskExclusion, list[str]]:
+        """Return the IDs of the omitted sites. Unlike `site_ids`, these are not certified."""
+        sites = self.roster.sites
+        return {
+            reason: [sites[index].site_id for index in unpack_indexes(data) if index < len(sites)]
+            for reason, data in self.record.exclusions.items()
+        }
+
+    def describe_exclusions(self) -> list[str]:
+        exclusions = {key: unpack_indexes(data) for key, data in self.record.exclusions.items()}
+        return describe_exclusions(self.roster, exclusions)
+
+
+def format_task_id(task_id: bytes) -> str:
+    return task_id.hex()[-SHORT_ID_LENGTH:]
+
+
+async def list_task_records(client: ClusterClient, after_id: bytes = b"") -> list[TaskRecord]:
+    """Return the ended tasks of all jobs whose IDs exceed `after_id`, in the order of issue."""
+    client = client.select_job(DEFAULT_JOB)  # The paths of tasks name no job.
+    records: list[TaskRecord] = []
+
+    def parse_page(data: bytes) -> list[TaskRecord]:
+        page = [decode(item, TaskRecord) for item in decode(data, list[bytes])]
+        for record in page:
+            verify_task(client.directory.config.authority_key, record.task)
+        if page and page[-1].request.task_id <= after_id:
+            raise ProtocolError(f"a page of the task records ends before {after_id.hex()}")
+        return page
+
+    while page := await client.get_document(
+        "/v1/tasks", parse_page, {"start": after_id.hex() + "00"}
+    ):
+        records += page
+        after_id = page[-1].request.task_id
+    return records
+
+
+async def find_task_record(client: ClusterClient, name_or_id: str) -> TaskRecord:
+    """Return the task whose ID ends with `name_or_id`, or the newest result of that name."""
+    records = (await list_task_records(client))[::-1]
+    is_id = len(name_or_id) >= SHORT_ID_LENGTH
+    matches = [
+        item for item in records if is_id and item.request.task_id.hex().endswith(name_or_id)
+    ]
+    matches += (item for item in records if item.request.name == name_or_id and not item.failure)
+    if not matches:
+        raise ConfigurationError(
+            f"no task has the ID {name_or_id!r}, and no result has that name; "
+            "`secagg task list` prints both"
+        )
+    return matches[0]
+
+
+async def load_task_result(client: ClusterClient, record: TaskRecord) -> TaskResult:
+    """Verify the authority's signature and the committee's certificate of the site set."""
+    request = record.request
+    if record.failure is not None:
+        raise TaskFailedError(
+            f"task {request.name} ({format_task_id(request.task_id)}) failed: {record.failure}"
+        )
+    client = client.select_job(DEFAULT_JOB)
+    parts = [
+        await client.get_by_digest("/v1/tasks/parts", digest, "a part of the result")
+        for digest in record.part_digests
+    ]
+    evidence = join_evidence(parts)
+    roster = await client.get_roster(evidence.roster_digest)
+    authority_key = client.directory.config.authority_key
+    site_ids = verify_task_evidence(authority_key, record, evidence, roster)
+    return TaskResult(record, evidence.layout, evidence.total, site_ids, roster)

@@ -1,0 +1,309 @@
+"""The leader's list of open tasks: it opens them, runs a driver for each, and records their ends.
+
+A task takes two commits, one for its request and one for its outcome. A large result takes further
+ones before the last, which alone makes it visible.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Collection, Mapping
+from typing import NoReturn
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from secagg.concurrency import run_until_first_raises
+from secagg.coordinator.http import create_response, read_body
+from secagg.coordinator.job_tasks import run_for_each_job
+from secagg.coordinator.leader.state_store import FederationChange, StateStore
+from secagg.coordinator.services import ProcessServices
+from secagg.coordinator.tasks.driver import MessageBudget, TaskDriver
+from secagg.coordinator.tasks.frames import get_task_link_path
+from secagg.coordinator.tasks.routing import find_open_task, parse_task_id
+from secagg.errors import ConfigurationError, SecaggError, UnavailableError
+from secagg.logs import warn_once
+from secagg.protocol.membership import verify_policy
+from secagg.protocol.rounds.commands import require_unrevoked_key
+from secagg.protocol.rounds.state import ClusterState, get_version_key
+from secagg.protocol.rounds.transitions import Proposal
+from secagg.protocol.rounds.view import StateView
+from secagg.protocol.tasks import transitions
+from secagg.protocol.tasks.leader import TaskLeader, TaskOutcome
+from secagg.protocol.tasks.records import (
+    TaskRecord,
+    TaskStatus,
+    get_result_part_key,
+    get_task_key,
+    split_evidence,
+)
+from secagg.protocol.tasks.request import (
+    MAX_REQUEST_BYTES,
+    AuthorizedTask,
+    OpenTask,
+    create_scheduled_request,
+    verify_task,
+)
+from secagg.protocol.wire import compute_digest, decode, encode
+from secagg.transport.errors import ErrorCode, RequestError
+
+logger = logging.getLogger(__name__)
+
+_MIN_ANSWER_TIMEOUT_SECONDS = 10.0
+_WAIT_SECONDS = 1.0
+"""Below every timeout on a client's path. The client repeats its request."""
+_EVALUATION_ROUND_COUNT = 2
+_MIN_EVALUATION_SECONDS = 120.0
+_MAX_EVALUATION_SECONDS = 3600.0
+"""These three give the timeout of a scheduled evaluation, which includes a model's download."""
+
+
+class TaskService:
+    """Lasts for one term of one leader."""
+
+    def __init__(
+        self,
+        services: ProcessServices,
+        term: StateStore,
+        list_present_sites: Callable[[], Collection[int]],
+    ) -> None:
+        """`list_present_sites` returns the sites that any job's driver counts as connected."""
+        self._services = services
+        self._links = services.links
+        self._term = term
+        self._list_connected_sites = list_present_sites
+        self._started_at = services.links.clock.get_time()
+        self._budget = MessageBudget()
+        self._has_stopped = False
+        self._drivers: dict[bytes, TaskDriver] = {}
+        self._submissions: asyncio.Queue[tuple[FederationChange, asyncio.Future[None]]] = (
+            asyncio.Queue()
+        )
+
+    def list_statuses(self) -> tuple[TaskStatus, ...]:
+        return tuple(driver.status for driver in self._drivers.values())
+
+    async def handle_link(self, request: web.Request) -> web.StreamResponse:
+        task_id = parse_task_id(request)
+        if not await self._term.changed.wait_until(lambda: task_id in self._drivers, _WAIT_SECONDS):
+            raise UnavailableError("the leader does not run this task")
+        return await self._drivers[task_id].handle_link(request)
+
+    async def send_outcome(self, request: web.Request) -> web.Response:
+        """Send the task's record, or its status if it is still open after a short wait."""
+        task_id, term = parse_task_id(request), self._term
+        if await term.changed.wait_until(
+            lambda: find_open_task(term.federation, task_id) is None, _WAIT_SECONDS
+        ):
+            if (record := await term.ledger.get_record(get_task_key(task_id))) is None:
+                raise RequestError(ErrorCode.NOT_FOUND, f"no task has ID {task_id.hex()}")
+            return create_response((decode(record, TaskRecord), None))
+        driver = self._drivers.get(task_id)
+        return create_response((None, driver and driver.status))
+
+    async def submit_task(self, request: web.Request) -> web.Response:
+        """The task's ID makes a repeated or replayed request harmless, so it needs no token."""
+        task = decode(await read_body(request, 2 * MAX_REQUEST_BYTES), AuthorizedTask)
+        operator, key_fingerprint = request.query["operator"], request.query["key"]
+        if task.signed_policy:
+            raise ConfigurationError("a submitted task needs the authority's own signature")
+        task_request = verify_task(self._services.config.authority_key, task)
+        view = await self._wait_for_roster(task_request.min_roster_serial, _WAIT_SECONDS)
+        require_unrevoked_key(view, key_fingerprint)
+        for blob in task_request.list_uploaded_files():
+            if not await self._services.blobs.replicate_blob(blob, _WAIT_SECONDS, is_streamed=True):
+                raise RequestError(ErrorCode.BUSY, "the replicas are still copying the candidate")
+
+        def propose_task(state: ClusterState) -> Proposal | None:
+            if self._is_known(state, task_request.task_id):
+                return None
+            proposal = transitions.open_task(state, task, self._links.clock.get_time())
+            sequence_number = self._term.federation.sequence_number
+            return transitions.add_task_audit_record(
+                proposal, task_request, operator, key_fingerprint, time.time(), sequence_number
+            )
+
+        if self._has_stopped:
+            raise UnavailableError("this replica is no longer the leader")
+        # A commit must not be cancelled with the request that caused it.
+        future = asyncio.get_running_loop().create_future()
+        self._submissions.put_nowait((propose_task, future))
+        await future
+        return create_response(None)
+
+    def _is_known(self, state: ClusterState, task_id: bytes) -> bool:
+        is_open = find_open_task(state, task_id) is not None
+        return is_open or self._term.ledger.has_record(get_task_key(task_id))
+
+    async def _wait_for_roster(self, min_serial: int, timeout_seconds: float | None) -> StateView:
+        links = self._links
+        await links.changed.wait_until(
+            lambda: links.view and links.view.roster.serial >= min_serial, timeout_seconds
+        )
+        if links.view is None or links.view.roster.serial < min_serial:
+            raise UnavailableError(f"the leader has not loaded roster {min_serial}")
+        return links.view
+
+    async def run(self) -> NoReturn:
+        term = self._term
+        await run_until_first_raises(
+            self._commit_submissions(),
+            self._schedule_evaluations(),
+            run_for_each_job(
+                lambda: [item.task_id.hex() for item in term.federation.open_tasks],
+                term.changed,
+                self._run_task,
+                sets_logged_job=False,
+            ),
+        )
+
+    async def _commit_submissions(self) -> NoReturn:
+        futures: list[asyncio.Future[None]] = []
+        try:
+            while True:
+                change, future = await self._submissions.get()
+                futures = [future]
+                refusal = await self._commit_change(change)
+                if not future.done():
+                    future.set_exception(refusal) if refusal else future.set_result(None)
+        finally:
+            self._has_stopped = True
+            while not self._submissions.empty():
+                futures.append(self._submissions.get_nowait()[1])
+            for future in futures:
+                if not future.done():
+                    future.set_exception(UnavailableError("this replica is no longer the leader"))
+
+    async def _commit_change(self, change: FederationChange) -> ConfigurationError | None:
+        """Return why the change was refused. An error of the commit itself ends the term."""
+        try:
+            await self._term.commit_federation_change(change, self._links.clock.get_time)
+        except ConfigurationError as error:
+            return error
+        return None
+
+    async def _schedule_evaluations(self) -> NoReturn:
+        """While a job's evaluation is open, its later versions are skipped except the newest."""
+        term = self._term
+        handled: dict[str, tuple[bytes, int]] = {}
+
+        def list_due_jobs() -> list[ClusterState]:
+            return [
+                state
+                for job, state in term.states.items()
+                if handled.get(job) != (state.signed_policy, state.head_manifest.version)
+                and transitions.can_schedule_evaluation(state)
+            ]
+
+        while True:
+            await term.changed.wait_until(list_due_jobs)
+            for state in list_due_jobs():
+                handled[state.job] = (state.signed_policy, state.head_manifest.version)
+                if task := await self._create_evaluation(state):
+                    await self._open_evaluation(task)
+
+    async def _create_evaluation(self, state: ClusterState) -> AuthorizedTask | None:
+        authority_key = self._services.config.authority_key
+        policy = verify_policy(authority_key, state.signed_policy, state.job)
+        if not (version := transitions.get_due_version(policy, state.head_manifest.version)):
+            return None
+        try:
+            manifest = await self._term.ledger.get_record(get_version_key(version, state.job))
+            seconds = _EVALUATION_ROUND_COUNT * state.settings.round_seconds
+            seconds = min(max(seconds, _MIN_EVALUATION_SECONDS), _MAX_EVALUATION_SECONDS)
+            request = create_scheduled_request(policy, manifest or b"", seconds)
+            task = AuthorizedTask(encode(request), signed_policy=state.signed_policy)
+            return decode(encode(task), AuthorizedTask)  # No node could read an oversized one.
+        except SecaggError as error:
+            warn_once(logger, f"cannot evaluate job={state.job!r}: {error}")
+            return None
+
+    async def _open_evaluation(self, task: AuthorizedTask) -> None:
+        def propose_task(state: ClusterState) -> Proposal | None:
+            if self._is_known(state, task.request.task_id):
+                return None
+            return transitions.open_task(state, task, self._links.clock.get_time())
+
+        if refusal := await self._commit_change(propose_task):
+            logger.warning("cannot open a scheduled evaluation: %s", refusal)
+
+    def _list_present_sites(self) -> Collection[int]:
+        """A new leader may not have heard of a site yet, or the site may be changing nodes."""
+        view, seconds = self._links.view, 2 * self._links.settings.liveness_timeout_seconds
+        if view is not None and self._links.clock.get_time() < self._started_at + seconds:
+            return range(len(view.roster.sites))
+        return self._list_connected_sites()
+
+    async def _run_task(self, task_id_text: str) -> None:
+        task_id = bytes.fromhex(task_id_text)
+        if (open_task := find_open_task(self._term.federation, task_id)) is None:
+            return
+        name = open_task.task.request.name
+        logger.info("running task %s (%s)", task_id_text, name)
+        try:
+            try:
+                outcome = await self._drive_task(open_task)
+            except Exception as error:  # Every successor would fail alike, and no round would run.
+                logger.exception("task %s failed", task_id_text)
+                outcome = TaskOutcome(None, f"the leader failed with {type(error).__name__}", 0, {})
+            if outcome.failure:
+                logger.warning("task %s (%s) failed: %s", task_id_text, name, outcome.failure)
+            else:
+                logger.info("task %s (%s) summed %d sites", task_id_text, name, outcome.site_count)
+            await self._record_outcome(open_task, outcome)
+        finally:
+            self._drivers.pop(task_id, None)
+
+    async def _drive_task(self, open_task: OpenTask) -> TaskOutcome:
+        view = await self._wait_for_roster(open_task.task.request.min_roster_serial, None)
+        timeout_seconds = max(_MIN_ANSWER_TIMEOUT_SECONDS, 2 * self._links.longest_liveness_seconds)
+        leader = TaskLeader(
+            open_task,
+            view.roster,
+            view.state.roster.digest,
+            epoch=self._term.federation.epoch,
+            answer_timeout_seconds=timeout_seconds,
+            now=self._links.clock.get_time(),
+        )
+        driver = TaskDriver(leader, self._links, self._budget, self._list_present_sites)
+        self._drivers[open_task.task_id] = driver
+        self._term.changed.notify()
+        return await driver.run()
+
+    async def _record_outcome(self, open_task: OpenTask, outcome: TaskOutcome) -> None:
+        evidence, get_time = outcome.evidence, self._links.clock.get_time
+        parts = await asyncio.to_thread(split_evidence, evidence) if evidence else []
+        records = [{get_result_part_key(compute_digest(part)): part} for part in parts]
+        for part_record in records[:-1]:
+            await self._term.commit_records(part_record)
+        record = TaskRecord(
+            task=open_task.task,
+            opened_at=open_task.opened_at,
+            ended_at=get_time(),
+            failure=outcome.failure,
+            site_count=outcome.site_count,
+            exclusions=outcome.exclusions,
+            part_digests=tuple(map(compute_digest, parts)),
+        )
+        last_part: Mapping[str, bytes] = records[-1] if records else {}
+        await self._term.commit_federation_change(
+            lambda state: transitions.close_task(state, record, last_part), get_time
+        )
+
+
+def list_leader_task_routes(get_service: Callable[[], TaskService]) -> list[web.RouteDef]:
+    """`get_service` raises on a replica that does not lead."""
+
+    def bind_method(
+        method: Callable[[TaskService, web.Request], Awaitable[web.StreamResponse]],
+    ) -> Handler:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            return await method(get_service(), request)
+
+        return handle_request
+
+    return [
+        web.post("/v1/tasks", bind_method(TaskService.submit_task)),
+        web.get("/v1/tasks/{task_id}/outcome", bind_method(TaskService.send_outcome)),
+        web.get(get_task_link_path("{task_id}"), bind_method(TaskService.handle_link)),
+    ]

@@ -1,0 +1,94 @@
+"""The changes that tasks make to the replicated state, as pure functions."""
+
+import dataclasses
+from collections.abc import Mapping
+
+from msgspec.structs import asdict, replace
+
+from secagg.errors import ConfigurationError
+from secagg.protocol.jobs import describe_unknown_job
+from secagg.protocol.membership import Policy
+from secagg.protocol.operations import AuditRecord
+from secagg.protocol.rounds.state import ClusterState, get_audit_key
+from secagg.protocol.rounds.state_size import describe_oversized_change
+from secagg.protocol.rounds.transitions import Proposal
+from secagg.protocol.tasks.records import TaskRecord, get_task_key
+from secagg.protocol.tasks.request import (
+    MAX_OPEN_TASK_COUNT,
+    AuthorizedTask,
+    OpenTask,
+    TaskRequest,
+)
+from secagg.protocol.wire import encode
+
+_RESERVED_TASK_COUNT = 2
+"""Scheduled evaluations leave room for this many tasks of an operator."""
+
+
+def open_task(state: ClusterState, task: AuthorizedTask, now: float) -> Proposal:
+    """`state` is of any job. The caller has verified `task`, and that its ID is new."""
+    request = task.request
+    for job in (request.job, *(item.job for item in request.models if item.job)):
+        if job not in state.job_names:
+            raise ConfigurationError(describe_unknown_job(job, state.job_names))
+    if state.awaits_incarnation:
+        raise ConfigurationError(
+            "the authority has not confirmed the latest recovery; run `secagg authority sync`"
+        )
+    if len(state.open_tasks) >= MAX_OPEN_TASK_COUNT:
+        raise ConfigurationError(
+            f"the maximum of {MAX_OPEN_TASK_COUNT} tasks is already open; repeat the command when "
+            "`secagg status` shows fewer"
+        )
+    changed = replace(state, open_tasks=(*state.open_tasks, OpenTask(task, now)))
+    if refusal := describe_oversized_change(state, changed):
+        raise ConfigurationError(refusal)
+    return Proposal(changed)
+
+
+def close_task(state: ClusterState, record: TaskRecord, parts: Mapping[str, bytes]) -> Proposal:
+    """`parts` are those of the result that the ledger still lacks, by key."""
+    task_id = record.request.task_id
+    open_tasks = tuple(item for item in state.open_tasks if item.task_id != task_id)
+    records = {**parts, get_task_key(task_id): encode(record)}
+    return Proposal(replace(state, open_tasks=open_tasks), records=records)
+
+
+def add_task_audit_record(
+    proposal: Proposal,
+    request: TaskRequest,
+    operator: str,
+    key_fingerprint: str,
+    now: float,
+    sequence_number: int,
+) -> Proposal:
+    values = asdict(request) | {
+        "task_id": request.task_id.hex(),
+        "models": {item.label: item.model.digest.hex() for item in request.models},
+    }
+    del values["federation_id"], values["min_roster_serial"]
+    record = AuditRecord(
+        sequence_number=sequence_number,
+        time=now,
+        operator=operator,
+        key_fingerprint=key_fingerprint,
+        command="RunTask",
+        values={key: value for key, value in values.items() if value not in (None, {})},
+    )
+    records = {**proposal.records, get_audit_key(sequence_number): encode(record)}
+    return dataclasses.replace(proposal, records=records)
+
+
+def get_due_version(policy: Policy, head_version: int) -> int:
+    """Return the newest version whose evaluation the policy schedules, or 0."""
+    return head_version - head_version % policy.evaluate_every if policy.evaluate_every else 0
+
+
+def can_schedule_evaluation(state: ClusterState) -> bool:
+    """Each job has at most one scheduled evaluation open."""
+    tasks = [item.task for item in state.open_tasks]
+    return (
+        not state.awaits_incarnation
+        and len(tasks) < MAX_OPEN_TASK_COUNT - _RESERVED_TASK_COUNT
+        and not any(task.signed_policy and task.request.job == state.job for task in tasks)
+    )
