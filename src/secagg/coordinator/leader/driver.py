@@ -41,6 +41,8 @@ logger = logging.getLogger(__name__)
 
 _PLAN_INTERVAL_SECONDS = 0.05
 _PLAN_AGE_FRACTION = 0.01
+_MIN_BATCHING_AGE_SECONDS = _PLAN_INTERVAL_SECONDS / _PLAN_AGE_FRACTION
+"""From this age on, the timer delays a heartbeat by at most `_PLAN_AGE_FRACTION` of the age."""
 _MIN_THREADED_SAMPLE_SIZE = 1000
 _MIN_THREADED_TABLE_BYTES = 4 * 2**20
 Change = Callable[[StateView], Proposal | None]
@@ -76,6 +78,7 @@ class Driver:
         self._lease_ends: dict[int, float] = {}
         self._leases_read_at = -math.inf
         self._has_presence_changed = False
+        self._view_adopted_at = self._get_time()
         self._is_end_distant = False
         self._changes: deque[_Submission] = deque()
         self._publication: Publication | None = None
@@ -145,6 +148,8 @@ class Driver:
                 has_changed = await self._apply_next_change() or await self._plan_step()
                 self._broadcast_hints()
                 if not has_changed:
+                    age_seconds = self._get_age_seconds()
+                    self._inbox.batches_reports = age_seconds >= _MIN_BATCHING_AGE_SECONDS
                     await wait_for_event(self._inbox.should_wake, self._get_plan_interval())
         finally:
             self._has_stopped = True
@@ -154,17 +159,25 @@ class Driver:
                 if not future.done():
                     future.set_exception(UnavailableError("this replica is no longer the leader"))
 
-    def _get_plan_interval(self) -> float:
-        """Events wake the driver at once. A timeout in a long phase may end slightly late."""
+    def _get_age_seconds(self) -> float:
+        """Return the age of the open phase, or of the wait before the next attempt."""
         state, now = self.leader.view.state, self._get_time()
+        if state.attempt is not None:
+            return now - state.attempt.run.phase_started_at
+        # Before the opening time, no heartbeat can change the plan.
+        idle_seconds = get_idle_seconds(state, now)
+        return min(now - self._view_adopted_at, -idle_seconds if idle_seconds <= 0 else math.inf)
+
+    def _get_plan_interval(self) -> float:
+        """Answers wake the driver at once. A timeout in a long phase may end slightly late."""
+        state, now = self.leader.view.state, self._get_time()
+        seconds = _PLAN_AGE_FRACTION * self._get_age_seconds()
         if (attempt := state.attempt) is None:
-            seconds = get_idle_seconds(state, now)
+            if (idle_seconds := get_idle_seconds(state, now)) > 0:
+                seconds = idle_seconds
         else:
             deadlines = (attempt.report_deadline, attempt.upload_deadline, attempt.deadline)
-            age_seconds = now - attempt.run.phase_started_at
-            seconds = min(
-                [_PLAN_AGE_FRACTION * age_seconds, *(end - now for end in deadlines if end > now)]
-            )
+            seconds = min([seconds, *(end - now for end in deadlines if end > now)])
         if seconds >= (tick_seconds := self._services.links.tick_seconds):
             return get_aligned_delay(tick_seconds)
         return max(_PLAN_INTERVAL_SECONDS, seconds)
@@ -320,7 +333,8 @@ class Driver:
                 ),
                 0.1,
             )
-            self.leader.adopt_view(view, self._get_time())
+            self._view_adopted_at = self._get_time()
+            self.leader.adopt_view(view, self._view_adopted_at)
 
     def _broadcast_hints(self) -> None:
         collection, now = self.leader.collection, self._get_time()

@@ -26,6 +26,7 @@ from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.errors import FormatVersionError
 from secagg.logs import warn_once
 from secagg.protocol.health import Degradations, HealthReport, NodeSample
+from secagg.protocol.messages import Report
 from secagg.protocol.wire import decode, decode_message, encode
 
 logger = logging.getLogger(__name__)
@@ -53,6 +54,12 @@ class DriverInbox:
 
     should_wake: asyncio.Event = field(default_factory=asyncio.Event)
     closed_links: list[Link] = field(default_factory=list)
+    batches_reports: bool = False
+    """Whether heartbeats wait for the driver's timer. Each step examines the whole sample."""
+
+    def record_events(self, events: Iterable[SiteEvent]) -> None:
+        if not (self.batches_reports and all(isinstance(item.message, Report) for item in events)):
+            self.should_wake.set()
 
 
 class LinkHub:
@@ -235,7 +242,7 @@ class LinkHub:
                 link.epoch = batch.epoch
                 for job, events in batch.events.items() if batch.epoch == self._epoch else ():
                     link.events.setdefault(job, []).extend(events)
-                    self.inboxes[job].should_wake.set()
+                    self.inboxes[job].record_events(events)
         finally:
             sender.cancel()
             self.links.remove(link)
