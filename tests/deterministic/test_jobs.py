@@ -77,6 +77,18 @@ def test_lost_majorities_and_site_faults_break_no_promise_of_either_job(seed):
     run_faults(seed, is_minority_only=False)
 
 
+def test_loss_of_two_of_five_replicas_costs_neither_job_an_attempt_or_a_site():
+    with open_job_world(layout=Layout(replica_count=5, round_seconds=60)) as world:
+        world.wait_for_more_versions(1, 60)
+        assert world.run_for(60, lambda: world.phase == "upload")
+        leader = world.leader
+
+        faults.replace_disk(world, leader, 10.0)
+        faults.lose_power(world, next(node for node in world.nodes if node is not leader), 10.0)
+
+        world.wait_for_more_versions(3, 60)
+
+
 def test_both_jobs_have_uploads_open_at_the_same_time():
     with open_job_world() as world:
 
@@ -201,6 +213,42 @@ def test_lost_model_of_one_job_stops_only_that_job():
         world.wait_for_more_versions(3, 60, [DEFAULT_JOB])
 
 
+@pytest.mark.parametrize("job", [DEFAULT_JOB, SECOND_JOB])
+def test_commands_work_while_a_jobs_model_is_lost(job):
+    with open_job_world(layout=Layout(site_count=5, round_seconds=20)) as world:
+        (other_job,) = world.checkers.keys() - {job}
+        checker, contents = world.checkers[job], {}
+        world.wait_for_more_versions(1, 20)
+        world.call_client(lambda client: client.send_command(ArchiveJob()), job)
+        assert world.run_for(20, lambda: checker.state.attempt is None)
+        world.run_for(2)
+        for item in world.checkers.values():
+            allow_aborts(item)
+        world.tolerated_errors += (Exception,)  # The revoked site exits.
+        model = checker.state.head_manifest.model
+        for node in world.nodes:
+            faults.crash(world, node, 1.0)
+            directory = node.directory.get_job_directory(job) / "blobs" / str(model.attempt)
+            contents |= {path: path.read_bytes() for path in directory.iterdir()}
+            shutil.rmtree(directory)
+        decide = functools.partial(revoke_sites, site_ids=["site-1"], policy_changes={})
+
+        world.call_client(lambda _: commit_decision(world.federation, decide, 60))
+        world.wait_for_more_versions(3, 60, [other_job])
+
+        assert world.checkers[other_job].survivor_sets[-1] == {1, 2, 3, 4}
+        status = world.call_client(lambda client: client.get_status(), job)
+        assert status.is_archived and "no reachable replica has" in status.problems[0].cause
+        for path, data in contents.items():
+            path.parent.mkdir(exist_ok=True)
+            path.write_bytes(data)
+        for node in world.nodes:
+            node.disk.sync_all_files()
+        world.call_client(lambda client: client.send_command(ArchiveJob(False)), job)
+        world.wait_for_more_versions(2, 60)
+        assert checker.survivor_sets[-1] == {1, 2, 3, 4}
+
+
 @pytest.mark.parametrize("version", [0, 1000], ids=["other_branch", "later_version"])
 def test_sites_that_refuse_one_jobs_history_keep_training_the_other(version):
     """As after a recovery that has discarded versions, before the sites accept the loss."""
@@ -235,7 +283,9 @@ def test_checker_finds_the_stall_from_a_shared_blob_directory(monkeypatch):
         lambda _, node, blob: node.directory.blob_directory / str(blob.attempt) / blob.digest.hex(),
     )
 
-    with pytest.raises(ViolationError, match="liveness"), open_job_world() as world:
+    # The checker reports a stall, unless a commit names a deleted blob first.
+    expected_error = pytest.raises(ViolationError, match=r"liveness|no majority has stored")
+    with expected_error, open_job_world() as world:
         # The default job's attempt numbers then overtake those of the other job.
         world.workloads[SECOND_JOB].max_training_seconds = 1.0
         world.wait_for_more_versions(3, 6)

@@ -30,6 +30,7 @@ from secagg.coordinator.leader.diagnosis import list_organization_problems
 from secagg.coordinator.leader.driver import Driver
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
+from secagg.coordinator.leader.standby import StandbyDriver
 from secagg.coordinator.leader.state_store import StateRecord, StateStore
 from secagg.coordinator.leader.status import build_status
 from secagg.coordinator.ledger.replica import LedgerReplica
@@ -46,7 +47,7 @@ from secagg.protocol.operations import AuditPage, AuditRecord, ClusterStatus, Op
 from secagg.protocol.rounds.joint_draw import JointDraw
 from secagg.protocol.rounds.state import Checkpoint, get_audit_key
 from secagg.protocol.rounds.transitions import claim_leadership
-from secagg.protocol.rounds.view import StateView
+from secagg.protocol.rounds.view import StateView, describe_missing_model
 from secagg.protocol.verdict import Verdict, create_stalled_job_problem
 from secagg.protocol.wire import decode
 from secagg.storage.store import Store
@@ -71,7 +72,7 @@ class Leadership:
         self._term: StateStore | None = None
         """Set while this replica leads."""
         self._drivers: dict[str, Driver] = {}
-        """By job. One whose model no replica can supply has none, and delays no other."""
+        """By job. One whose model no replica can supply has a `StandbyDriver`."""
         self._joint_draw = JointDraw()
         self._tasks: TaskService | None = None
         self._unloadable_jobs: set[str] = set()
@@ -142,7 +143,7 @@ class Leadership:
         if job not in job_names:
             raise ConfigurationError(describe_unknown_job(job, job_names))
         if job not in self._drivers:
-            raise UnavailableError(f"the leader has not loaded the model of job={job!r} yet")
+            raise UnavailableError(describe_missing_model(job))
         return self._drivers[job]
 
     async def send_status(self, request: web.Request) -> web.Response:
@@ -170,6 +171,8 @@ class Leadership:
             *status.problems,
             *list_organization_problems(driver.leader.view.roster, driver.failing_organizations),
         )
+        if isinstance(driver, StandbyDriver):
+            problems = driver.list_problems(problems)
         return replace(status, problems=problems, command_token=self._get_term().command_token)
 
     async def execute_command(self, request: web.Request) -> web.Response:
@@ -335,15 +338,33 @@ class Leadership:
 
     async def _drive_job(self, term: StateStore, job: str, previous_hints: Hints) -> NoReturn:
         services = self._services.get_job(job)
-        # No variable keeps the first view, whose model would stay in memory for the whole epoch.
-        self._drivers[job] = Driver(
-            services,
-            term,
-            self._hub,
-            await self._load_first_view(term, job),
-            previous_hints,
-            self._joint_draw,
+        async with contextlib.AsyncExitStack() as stack:
+
+            async def load_first_view() -> StateView:
+                view = await self._load_first_view(term, job)
+                if job in self._drivers:
+                    await stack.enter_async_context(term.command_lock)
+                return view
+
+            # No variable keeps the first view, whose model would stay in memory for the epoch.
+            self._drivers[job] = Driver(
+                services,
+                term,
+                self._hub,
+                await run_until_first_returns(load_first_view(), self._run_standby(term, job)),
+                previous_hints,
+                self._joint_draw,
+            )
+        await self._drivers[job].run()
+
+    async def _run_standby(self, term: StateStore, job: str) -> NoReturn:
+        services = self._services.get_job(job)
+        await term.changed.wait_until(lambda: job in self._unloadable_jobs)
+        view = await retry_until_available(
+            lambda: services.blobs.load_view_without_model(term.states[job], None),
+            _FAILED_CLAIM_DELAY_SECONDS,
         )
+        self._drivers[job] = StandbyDriver(services, term, self._hub, view, Hints())
         await self._drivers[job].run()
 
     async def _load_first_view(self, term: StateStore, job: str) -> StateView:
@@ -358,6 +379,7 @@ class Leadership:
                 if job not in self._unloadable_jobs:
                     logger.warning("cannot lead without the roster and the base model: %s", error)
                 self._unloadable_jobs.add(job)
+                term.changed.notify()
                 if should_step_down := self._unloadable_jobs >= term.states.keys():
                     self._hub.set_epoch(0)
                 await asyncio.sleep(_FAILED_CLAIM_DELAY_SECONDS)
