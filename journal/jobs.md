@@ -9,7 +9,7 @@ existing federation as the job `default`. A job's state takes up to 220 KB, and 
 
 `FederationState` holds what all jobs share: the epoch, the job list, the roster, the credentials and the incarnation. `ClusterState` extends it with one job's
 fields, and is the only thing that `protocol/rounds` sees. The encoding is flat and every new field has a default, so a state of format 1 to 3 is already
-the job `default`, and no file is migrated. The announced next sample stays in the job's record until samples are drawn jointly.
+the job `default`, and no file is migrated. The announced next sample is in the job's record too; see `joint-draw.md`.
 
 A commit of one job may change shared fields. The leader's `StateStore` serializes commits, and every reader applies the newest entry's shared fields to the
 other jobs' states (`adopt_federation`). Commands that change shared fields go through the default job's driver.
@@ -60,4 +60,4 @@ Presence is kept for each job, because a site subscribes to only some. One WebSo
 
 ## Not built
 
-The joint draw, a site's upload queue, availability windows, `trainer_version`, each job's counters in the metrics, a job selector in the dashboard, and the storage archive.
+A site's upload queue, availability windows, `trainer_version`, each job's counters in the metrics, a job selector in the dashboard, and the storage archive.
