@@ -62,6 +62,10 @@ class TaskRelay:
 
     async def handle_session(self, request: web.Request) -> web.StreamResponse:
         index = self._admission.get_site_index(request)
+        with self._admission.reserve_task_session():
+            return await self._relay_session(request, index)
+
+    async def _relay_session(self, request: web.Request, index: int) -> web.StreamResponse:
         task_id = parse_task_id(request)
         if find_open_task(self._services.links.federation, task_id) is None:
             raise UnavailableError("this node knows no such open task")

@@ -172,6 +172,7 @@ class Admission:
         self._quotas: dict[ClientIdentity, ClientQuota] = {}
         self._site_connections = SiteConnections()
         self._session_count = 0
+        self._task_session_count = 0
 
     def create_protocol(self, server: web.Server) -> ClientConnection:
         return ClientConnection(server, self._quotas, self._site_connections)
@@ -209,6 +210,20 @@ class Admission:
         finally:
             self._session_count -= 1
             health.set_measurements(is_refusing_sites=False)
+
+    @contextlib.contextmanager
+    def reserve_task_session(self) -> Iterator[None]:
+        """Tasks get only the connections that neither control sessions nor transfers need."""
+        max_count = self._site_connections.limits.max_session_count
+        if self._session_count + self._task_session_count >= max_count:
+            message = f"a worker's limit on open files allows only {max_count} sessions"
+            warn_once(logger, f"refusing the sessions of tasks: {message}")
+            raise UnavailableError(message)
+        self._task_session_count += 1
+        try:
+            yield
+        finally:
+            self._task_session_count -= 1
 
     def create_middleware(self) -> Middleware:
         @web.middleware
