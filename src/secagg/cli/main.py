@@ -16,6 +16,7 @@ from secagg.cli import (
     control,
     dashboard,
     demo,
+    evaluation,
     initialize,
     jobs,
     models,
@@ -46,6 +47,8 @@ app.command("simulate")(simulate.simulate_scenario)
 app.command("pause")(control.pause_training)
 app.command("resume")(control.resume_training)
 app.command("sum")(tasks.sum_task)
+app.command("evaluate")(evaluation.evaluate_models)
+app.command("evaluations")(evaluation.show_evaluations)
 app.command("audit")(show_audit_log)
 app.command("backup")(back_up_cluster)
 app.command("restore")(restore_cluster)

@@ -22,8 +22,6 @@ from secagg.protocol.task_values import (
     validate_name,
 )
 
-MAX_MODEL_COUNT = 16
-
 MetricValue = int | float | list[Any] | None
 """None is a ratio whose denominator is 0. A list is nested like the evaluator's array."""
 

@@ -1,9 +1,10 @@
 """`secagg.Client`, with which a program lists and loads published versions."""
 
 import asyncio
+import json
 import operator
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -12,13 +13,22 @@ from typing import Any, TypeVar
 
 from numpy.typing import NDArray
 
-from secagg.administration.directories import find_client_directory
+from secagg.administration.authority.trainer_config import parse_config_value
+from secagg.administration.control.evaluation import run_evaluation
+from secagg.administration.control.tasks import TaskOptions, run_task
+from secagg.administration.directories import FederationDirectory, find_client_directory
 from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.evaluations import (
+    Evaluation,
+    describe_evaluation,
+    list_evaluations,
+)
 from secagg.errors import ConfigurationError
 from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.membership import TrainerConfig
+from secagg.protocol.membership import ConfigValue, TrainerConfig
 from secagg.protocol.tags import Tag
+from secagg.protocol.task_values import decode_sums
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.server_step import derive_average
 
@@ -40,6 +50,14 @@ class VersionInfo:
     digest: str
     """The BLAKE3 digest of the model's trained part."""
     tags: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class SumResult:
+    task_id: str
+    sums: Arrays
+    """float64 if any site's array was floating-point; otherwise exact integers."""
+    site_ids: list[str]
 
 
 def _describe_version(manifest: Manifest, tags: dict[str, Tag]) -> VersionInfo:
@@ -75,6 +93,14 @@ async def _load_average(client: ClusterClient, version: int | str | None) -> Arr
     previous = await load_trained_part(manifest.version - 2) if step.momentum else None
     model = await client.load_part(manifest.version, "model", manifest.model)
     return derive_average(step, model, base, previous) | await client.load_frozen_arrays(manifest)
+
+
+def _convert_config(config: Mapping[str, ConfigValue] | None) -> TrainerConfig:
+    """Apply the rules of the command line, which also turn a NumPy number into a plain one."""
+    return {
+        key: parse_config_value(key, json.dumps(value) if isinstance(value, str) else str(value))
+        for key, value in (config or {}).items()
+    }
 
 
 class Client:
@@ -160,3 +186,46 @@ class Client:
         """
         selection = _select_version(version, tag)
         return self._run_operation(lambda client: _load_average(client, selection))
+
+    def sum(
+        self, task: str, *, config: Mapping[str, ConfigValue] | None = None, **options: Any
+    ) -> SumResult:
+        """Like `secagg sum`, so the directory must be the federation's, with the authority.
+
+        `options` are the fields of `TaskOptions`, such as `accepts_disclosure` and `sample_size`.
+        """
+        directory, values = FederationDirectory(self.directory), _convert_config(config)
+        task_options = TaskOptions(**options)
+        result = self._run_operation(
+            lambda client: run_task(client, directory, task, config=values, options=task_options)
+        )
+        sums = decode_sums(result.layout, result.total)
+        return SumResult(result.request.task_id.hex(), sums, result.site_ids)
+
+    def evaluate(
+        self,
+        versions: Iterable[int | str] | int | str = (),
+        *,
+        files: Iterable[str | os.PathLike[str]] | str | os.PathLike[str] = (),
+        config: Mapping[str, ConfigValue] | None = None,
+        **options: Any,
+    ) -> Evaluation:
+        """Like `secagg evaluate`. A version is a number, a tag or "JOB=VERSION". See `sum`."""
+        if isinstance(versions, str) or not isinstance(versions, Iterable):
+            versions = [versions]
+        selections = [str(item) for item in versions]
+        paths = [
+            Path(item) for item in ([files] if isinstance(files, str | os.PathLike) else files)
+        ]
+        directory, values = FederationDirectory(self.directory), _convert_config(config)
+        task_options = TaskOptions(**options)
+        result = self._run_operation(
+            lambda client: run_evaluation(
+                client, directory, selections, paths, values, task_options
+            )
+        )
+        return describe_evaluation(result.record, result)
+
+    def list_evaluations(self) -> list[Evaluation]:
+        """Return the job's evaluations, oldest first, including those of `evaluate_every`."""
+        return self._run_operation(list_evaluations)

@@ -1,7 +1,6 @@
 """The transfers of the self-test. They are short, because a running site shares the link."""
 
 import asyncio
-import contextlib
 import itertools
 from collections.abc import Callable
 from pathlib import Path
@@ -11,9 +10,9 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
 from secagg.protocol.rounds.rates import STALL_SECONDS, RateEstimator
 from secagg.protocol.vector.model import Model
-from secagg.protocol.wire import BlobRef, compute_digest, verify_digest
+from secagg.protocol.wire import BlobRef, verify_digest
 from secagg.site.models.frozen_cache import DiskFrozenCache, FrozenPart
-from secagg.site.models.model_cache import list_model_files
+from secagg.site.models.model_cache import read_held_model
 from secagg.site.network.probes import (
     MIN_PROBE_BYTES,
     iterate_probes,
@@ -48,7 +47,7 @@ async def fetch_model(
 
     If the site already holds the model, the download stops as soon as it has given a rate.
     """
-    held_data = _read_held_model(job_directory, head.model.digest)
+    held_data = read_held_model(job_directory, head.model.digest)
     data, estimator = bytearray(), RateEstimator()
     async with client.open_response(endpoint, "GET", head.model_path) as response:
         estimator.start_transfer(started_at := get_monotonic_time())
@@ -80,12 +79,3 @@ async def fetch_frozen_part(
         )
     pieces = itertools.chain(cache.iterate_pieces(blob, stored_size), [remainder])
     return await asyncio.to_thread(FrozenPart, blob, pieces)
-
-
-def _read_held_model(job_directory: Path, digest: bytes) -> bytes | None:
-    for file in list_model_files(job_directory / "model"):
-        if file.hex_digest == digest.hex():
-            with contextlib.suppress(OSError):  # A running site may replace the file.
-                if compute_digest(data := file.path.read_bytes()) == digest:
-                    return data
-    return None

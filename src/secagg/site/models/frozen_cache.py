@@ -38,6 +38,15 @@ class FrozenPart:
             offset += len(piece)
         if hasher.digest() != blob.digest:
             raise ProtocolError(f"the frozen part does not match digest {blob.digest.hex()}")
+        _loaded_parts[blob.digest] = self
+
+
+_loaded_parts: weakref.WeakValueDictionary[bytes, FrozenPart] = weakref.WeakValueDictionary()
+
+
+def find_loaded_part(digest: bytes) -> FrozenPart | None:
+    """Return a part that this process holds, so that an evaluation needs no second copy."""
+    return _loaded_parts.get(digest)
 
 
 class ModelWithFrozenPart(Model):

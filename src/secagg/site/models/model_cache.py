@@ -60,6 +60,16 @@ def list_model_files(directory: Path) -> list[ModelFile]:
     return files
 
 
+def read_held_model(job_directory: Path, digest: bytes) -> bytes | None:
+    """Return a verified copy of a `DiskModelCache`'s file, which stays unchanged."""
+    for file in list_model_files(job_directory / "model"):
+        if file.hex_digest == digest.hex():
+            with contextlib.suppress(OSError):  # A running site may replace the file.
+                if compute_digest(data := file.path.read_bytes()) == digest:
+                    return data
+    return None
+
+
 def _read_file(path: Path) -> NDArray[np.uint8]:
     """Unlike `Path.read_bytes`, NumPy allocates huge pages, which saves most page faults."""
     return np.fromfile(path, np.uint8)

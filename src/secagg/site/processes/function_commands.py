@@ -5,7 +5,6 @@ with the `spawn` method of `multiprocessing`. Otherwise its hang or crash would 
 """
 
 import os
-import re
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
@@ -17,6 +16,7 @@ import msgspec
 
 from secagg.errors import ConfigurationError
 from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
+from secagg.protocol.tasks.request import validate_task_name
 from secagg.site.processes.trainer_options import (
     OPTIONS_VARIABLE,
     Role,
@@ -26,12 +26,6 @@ from secagg.site.processes.trainer_options import (
 
 Function = str | Callable[..., Any]
 """MODULE:FUNCTION, or a function that a module defines at its top level."""
-
-
-def validate_task_name(name: str) -> str:
-    if not re.fullmatch("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", name):
-        raise ConfigurationError(f"task={name!r} is invalid")
-    return name
 
 
 def parse_function_options(

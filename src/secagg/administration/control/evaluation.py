@@ -1,0 +1,112 @@
+"""Compares versions and candidate files in one sum, so that all are scored on the same sites."""
+
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from secagg.administration.control.model_comparison import compare_models
+from secagg.administration.control.tasks import TaskOptions, run_task
+from secagg.administration.directories import FederationDirectory
+from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.tasks import TaskResult
+from secagg.errors import ConfigurationError
+from secagg.model_files import load_model
+from secagg.model_parts import read_frozen_names, split_model
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.membership import TrainerConfig, verify_policy
+from secagg.protocol.tasks.records import TaskStatus
+from secagg.protocol.tasks.request import (
+    EVALUATION_NAME,
+    MAX_MODEL_COUNT,
+    TaskModel,
+    create_file_ref,
+)
+from secagg.protocol.vector.model import Model
+from secagg.protocol.wire import BlobRef, BytesLike
+
+_MAX_LISTED_CHANGE_COUNT = 5
+_MAX_LABEL_LENGTH = 200
+
+
+def split_selection(selection: str) -> tuple[str | None, int | str]:
+    """Return the job, if `[JOB=]VERSION` names one, and the version's number or tag."""
+    job, separator, name = selection.rpartition("=")
+    is_number = name.isascii() and name.removeprefix("-").isdecimal() and len(name) < 20
+    return job if separator else None, int(name) if is_number else name
+
+
+async def run_evaluation(
+    client: ClusterClient,
+    directory: FederationDirectory,
+    selections: Sequence[str],
+    paths: Sequence[Path],
+    config: TrainerConfig,
+    options: TaskOptions,
+    report_status: Callable[[TaskStatus], None] = lambda status: None,
+) -> TaskResult:
+    """Without `selections` and `paths`, evaluate the newest version.
+
+    The evaluators of the client's job get its trainers' configuration, overridden by `config`.
+    """
+    selections, paths = list(dict.fromkeys(selections)), list(dict.fromkeys(paths))
+    if (model_count := len(selections) + len(paths)) > MAX_MODEL_COUNT:
+        raise ConfigurationError(f"{model_count} models, expected at most {MAX_MODEL_COUNT}")
+    status, head = await client.get_status(), await client.get_manifest()
+    policy = verify_policy(client.directory.config.authority_key, status.signed_policy, client.job)
+    if model_count == 0:
+        selections = [str(head.version)]
+    models = [await _resolve_version(client, selection) for selection in selections]
+    files: dict[BlobRef, BytesLike] = {}
+    if paths:
+        trained = await client.load_part(head.version, "model", head.model)
+        models += [await _load_candidate(client, head, trained, path, files) for path in paths]
+    return await run_task(
+        client,
+        directory,
+        EVALUATION_NAME,
+        models=models,
+        files=files,
+        config=policy.trainer_config | config,
+        options=options,
+        report_status=report_status,
+    )
+
+
+async def _resolve_version(client: ClusterClient, selection: str) -> TaskModel:
+    job, version = split_selection(selection)
+    job = None if job == client.job else job
+    manifest = await (client if job is None else client.select_job(job)).get_manifest(version)
+    return TaskModel(selection, manifest.version, manifest.model, manifest.frozen, job)
+
+
+async def _load_candidate(
+    client: ClusterClient,
+    head: Manifest,
+    trained: Model,
+    path: Path,
+    files: dict[BlobRef, BytesLike],
+) -> TaskModel:
+    """Split the file like the head, whose trained part is `trained`. Add new parts to `files`."""
+    data = load_model(path)
+    frozen_names = (read_frozen_names(trained) or set()) if head.frozen else set()
+    names = {tensor.name for tensor in Model(data).tensors}
+    if missing_names := sorted(frozen_names - names):
+        raise _create_layout_error(path, head, [f"{name} is removed" for name in missing_names])
+    parts = split_model(data, sorted(frozen_names))
+    changes = compare_models(trained, Model(parts.trained)).layout_changes
+    frozen = parts.create_frozen_ref()
+    if head.frozen and parts.frozen and frozen != head.frozen:
+        head_frozen = await client.load_part(head.version, "frozen", head.frozen)
+        changes += compare_models(head_frozen, Model(parts.frozen)).layout_changes
+        files[frozen := create_file_ref(parts.frozen)] = parts.frozen
+    if changes:
+        raise _create_layout_error(path, head, changes)
+    files[model := create_file_ref(parts.trained)] = parts.trained
+    label = str(path).encode(errors="backslashreplace").decode()[-_MAX_LABEL_LENGTH:]
+    return TaskModel(label, None, model, frozen)
+
+
+def _create_layout_error(path: Path, head: Manifest, changes: list[str]) -> ConfigurationError:
+    return ConfigurationError(
+        f"{path} does not have the tensors of version {head.version}, which the evaluators "
+        f"expect: {'; '.join(changes[:_MAX_LISTED_CHANGE_COUNT])}"
+    )

@@ -1,0 +1,81 @@
+"""Stored evaluations, as each model's metrics."""
+
+from dataclasses import dataclass
+from datetime import UTC, datetime
+
+from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.tasks import TaskResult, list_task_records, load_task_result
+from secagg.protocol.evaluation import MetricValue, compute_metrics
+from secagg.protocol.task_values import decode_sums
+from secagg.protocol.tasks.records import TaskRecord
+
+
+@dataclass(frozen=True)
+class ModelMetrics:
+    label: str
+    """The version, tag or file as the request named it."""
+    job: str
+    version: int | None
+    """None for a candidate file."""
+    digest: str
+    """The BLAKE3 digest of the model's trained part."""
+    metrics: dict[str, MetricValue]
+    """A ratio whose denominator is 0 is None. An array is a list."""
+
+
+@dataclass(frozen=True)
+class Evaluation:
+    task_id: str
+    job: str
+    """Whose evaluators computed it."""
+    ended_at: datetime
+    is_scheduled: bool
+    """Whether `evaluate_every` started it."""
+    models: list[ModelMetrics]
+    site_ids: list[str]
+    """The sites whose sums give the metrics of every model."""
+    failure: str | None = None
+    """Why a listed evaluation has neither sites nor metrics."""
+
+
+def describe_evaluation(record: TaskRecord, result: TaskResult | None) -> Evaluation:
+    """`result` is None if the task has failed."""
+    request = record.request
+    sums = decode_sums(result.layout, result.total) if result else {}
+    return Evaluation(
+        task_id=request.task_id.hex(),
+        job=request.job,
+        ended_at=datetime.fromtimestamp(record.ended_at, UTC),
+        is_scheduled=bool(record.task.signed_policy),
+        models=[
+            ModelMetrics(
+                label=item.label,
+                job=item.job or request.job,
+                version=item.version,
+                digest=item.model.digest.hex(),
+                metrics=compute_metrics(sums, index),
+            )
+            for index, item in enumerate(request.models)
+        ],
+        site_ids=list(result.site_ids) if result else [],
+        failure=record.failure,
+    )
+
+
+async def list_evaluation_records(client: ClusterClient) -> list[TaskRecord]:
+    """Return those that ran the evaluators of the client's job, or hold one of its versions."""
+    return [
+        record
+        for record in await list_task_records(client)
+        if any(client.job in (record.request.job, item.job) for item in record.request.models)
+    ]
+
+
+async def load_evaluation(client: ClusterClient, record: TaskRecord) -> Evaluation:
+    result = None if record.failure else await load_task_result(client, record)
+    return describe_evaluation(record, result)
+
+
+async def list_evaluations(client: ClusterClient) -> list[Evaluation]:
+    """Return the verified evaluations of the client's job, oldest first."""
+    return [await load_evaluation(client, item) for item in await list_evaluation_records(client)]
