@@ -8,7 +8,16 @@ import pytest
 
 from secagg.protocol import differencing
 from secagg.protocol.rounds import joint_draw
-from tests.protocol.job_schedules import FAST_MBPS, JOB_NAMES, MEDIUM_MBPS, SLOW_MBPS, JobSchedules
+from secagg.protocol.rounds.state import RetryState
+from secagg.protocol.wire import pack_indexes
+from tests.protocol.job_schedules import (
+    FAST_MBPS,
+    JOB_NAMES,
+    MEDIUM_MBPS,
+    SLOW_MBPS,
+    STEP_SECONDS,
+    JobSchedules,
+)
 
 PERIOD_SECONDS = 600
 LINKS = [SLOW_MBPS, MEDIUM_MBPS, FAST_MBPS, FAST_MBPS] * 30
@@ -183,6 +192,25 @@ def test_retry_waits_only_while_other_jobs_need_its_links(link, expected_seconds
     aborted, retry = schedules.list_attempts(job)[3:5]
     assert retry.opened_at - aborted.ends_at == pytest.approx(expected_seconds, rel=0.4)
     assert_no_overbooking(schedules)
+
+
+def test_deferred_uploads_repeat_their_sample_at_once_and_change_no_other_sample():
+    schedules, job = start_jobs(), JOB_NAMES[0]
+    schedules.run_for(3 * PERIOD_SECONDS - 100)
+    schedules.attempt_seconds[job] = (570, 570)
+    schedules.aborting_jobs.add(job)
+    schedules.run_for(600)
+    deferred = schedules.list_attempts(job)[-1]
+    schedules.run_for(deferred.ends_at - schedules.now)
+    sites = pack_indexes(sorted(deferred.sample))
+    schedules.change_state(job, retry=RetryState(deferred_sample=sites, deferred_sites=sites))
+    announced = {name: schedules.leaders[name].view.next_sample for name in JOB_NAMES[1:]}
+
+    schedules.run_for(200)
+
+    retry = schedules.list_attempts(job)[-1]
+    assert retry.sample == deferred.sample and retry.opened_at == deferred.ends_at + STEP_SECONDS
+    assert announced == {name: schedules.list_attempts(name)[-1].sample for name in announced}
 
 
 @pytest.mark.parametrize("offset_seconds", [0, 170, 310, 480])

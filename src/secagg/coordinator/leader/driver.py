@@ -23,7 +23,7 @@ from secagg.coordinator.link_messages import Hints
 from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
-from secagg.protocol.operations import ChangeBase, CreateJob, OperatorCommand
+from secagg.protocol.operations import ArchiveJob, ChangeBase, CreateJob, OperatorCommand
 from secagg.protocol.rounds.audit import add_audit_record
 from secagg.protocol.rounds.commands import apply_command, change_base, require_unrevoked_key
 from secagg.protocol.rounds.job_list import create_job
@@ -94,6 +94,9 @@ class Driver:
             )
         elif isinstance(command, CreateJob):
             await prepare_job(self._services, self.leader.view, command)
+        elif isinstance(command, ArchiveJob) and not command.is_archived:
+            # The next view needs the whole model, and no command is served until it has loaded.
+            await self._services.blobs.verify_blob(self.leader.view.state.base_manifest.model)
 
         def propose_command(view: StateView) -> Proposal | None:
             require_unrevoked_key(view, key_fingerprint)

@@ -8,6 +8,7 @@ but at most `round_seconds` from the announcement, so a cadence is never delayed
 Beside other jobs, each draw takes its probabilities from `joint_draw`. A site that is overbooked
 nevertheless, because its rate was unknown or an attempt opens at an unexpected time, is replaced
 before the opening. Only a retry waits for other jobs instead, and at most until its own next slot.
+One that only takes over deferred uploads neither waits nor changes its sample.
 """
 
 import dataclasses
@@ -190,15 +191,13 @@ class Scheduler:
             return None
         if self._due_since is None:
             self._due_since = now
-        if self._should_retry_wait(view, now):
-            self.waiting_reason = "the retry waits for other jobs to release its sites' links"
-            self._due_since = None
-            return None
-        if now >= self._revised_at + view.state.settings.heartbeat_seconds:
-            self._revised_at = now
+        if not (deferred_sample := self._get_deferred_sample(view, now)):
+            if self._should_retry_wait(view, now):
+                self.waiting_reason = "the retry waits for other jobs to release its sites' links"
+                self._due_since = None
+                return None
             if proposal := self._revise_announcement(view, now):
                 return proposal
-        deferred_sample = self._get_deferred_sample(view, now)
         result = deferred_sample or self._draw_when_ready(view, now - self._due_since, now)
         if isinstance(result, str):
             self.waiting_reason, self._latest_draw = result, None
@@ -256,7 +255,8 @@ class Scheduler:
         elif is_active and view.next_sample:
             samples.append(Reservation(view.next_sample, window))
         pending_samples = list(samples)
-        if run is not None and now < run.attempt.deadline:
+        # Deferred uploads start at once, and so fit beside another job's download and training.
+        if run is not None and now < run.attempt.deadline and not run.attempt.awaited_sites:
             opened_at, sample = run.attempt.opened_at, run.context.sample
             samples.append(Reservation(sample, Window(opened_at, window.seconds)))
             pending_sites = [
@@ -329,11 +329,13 @@ class Scheduler:
         state = view.state
         if not state.abort_count or _get_next_window(state, now).starts_at <= now:
             return False
-        sample = unpack_indexes(state.retry.deferred_sample) or view.next_sample
-        return bool(self._list_overbooked_sites(view, sample, now))
+        return bool(self._list_overbooked_sites(view, view.next_sample, now))
 
     def _revise_announcement(self, view: StateView, now: float) -> Proposal | None:
         """Replace overbooked sites now, so that they do not prefetch for too many jobs."""
+        if now < self._revised_at + view.state.settings.heartbeat_seconds:
+            return None
+        self._revised_at = now
         if not (overbooked := self._list_overbooked_sites(view, view.next_sample, now)):
             return None
         window, connected = self._get_opening_window(view, now), self._list_ready_sites(view, now)
@@ -349,8 +351,7 @@ class Scheduler:
         sites = [index for index in unpack_indexes(retry.deferred_sites) if index in connected]
         if len(sites) < view.policy.min_survivors or view.report_size_error:
             return None
-        kept, window = unpack_indexes(retry.deferred_sample), self._get_opening_window(view, now)
-        return self._draw(view, connected, kept, window, now)
+        return draw_sample(view, self._generator, connected, unpack_indexes(retry.deferred_sample))
 
     def _get_report_seconds(self, view: StateView, sample: list[int], now: float) -> float:
         connected, last_upload = self._list_ready_sites(view, now), view.state.last_upload
