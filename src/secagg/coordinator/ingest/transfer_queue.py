@@ -116,7 +116,8 @@ class TransferQueue:
     def start_transfers(self) -> None:
         """If the slowest transfer lacks disk space, the fastest may release its own in time."""
         self.is_waiting_for_disk = self._is_waiting_for_pacer = False
-        waiting_size = sum(item.size for item in self._requests)
+        # Only a pacer needs this sum. Thousands of downloads may wait, and each request calls this.
+        waiting_size = sum(item.size for item in self._requests) if self._pacer else 0
         while self._requests:
             index = -1 if self.is_waiting_for_disk else 0
             request = self._requests[index]
