@@ -144,6 +144,24 @@ def test_uploads_end_in_the_order_of_their_deadlines(jobs, expected_ends):
     assert 0.9 * RATE < min(site.rates) <= max(site.rates) < 1.1 * RATE
 
 
+def test_prefetch_for_an_announced_attempt_preempts_the_refresh_of_an_idle_job():
+    """Neither has a deadline. Both directions have the same queue, so uploads stand in."""
+    refresh, prefetch = Job(300, math.inf), Job(100, math.inf, start=30)
+
+    async def run_site():
+        site = Site()
+        for job in (refresh, prefetch):
+            job.join_site(site)
+            job.status = replace(job.status, run=None, is_in_next_sample=job is prefetch)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(600):
+                await asyncio.gather(refresh.upload(), prefetch.upload())
+
+    run_virtually(run_site())
+
+    assert [refresh.ended_at, prefetch.ended_at] == pytest.approx([400, 130], abs=2)
+
+
 def test_uploads_that_share_the_link_miss_the_first_deadline(monkeypatch):
     monkeypatch.setattr(LinkQueue, "is_blocked", lambda queue, transfer: False)
 

@@ -133,7 +133,11 @@ class Direction:
     ) -> None:
         self.estimator = state.estimator
         self._state = state
-        self._transfer = QueuedTransfer(get_deadline, self._get_stall_seconds)
+        self._transfer = QueuedTransfer(
+            get_deadline,
+            self._get_stall_seconds,
+            is_speculative=lambda: not _is_selected(connection.status),
+        )
         self._background = QueuedTransfer(
             lambda: math.inf, self._get_stall_seconds, is_background=True
         )

@@ -26,6 +26,7 @@ class PreemptedError(Exception):
 
 class _Priority(NamedTuple):
     is_background: bool
+    is_speculative: bool
     is_late: bool
     """A transfer that will miss its deadline anyway must not make the next one miss it too."""
     deadline: float
@@ -39,6 +40,8 @@ class QueuedTransfer:
     get_deadline: Callable[[], float]
     """Monotonic time. It is infinite for a prefetch."""
     get_stall_seconds: Callable[[], float]
+    is_speculative: Callable[[], bool] = lambda: False
+    """Whether its job has neither sampled nor announced the site, which only refreshes a model."""
     is_background: bool = False
     """No round waits for it, so it yields to every other large transfer, whatever its own size."""
     bytes_left: int = 0
@@ -78,7 +81,13 @@ class LinkQueue:
         is_late = (
             get_slack_seconds(deadline - now, (transfer.bytes_left, self._get_peak_rate())) < 0
         )
-        return _Priority(transfer.is_background, is_late, deadline, transfer.started_at)
+        return _Priority(
+            transfer.is_background,
+            transfer.is_speculative(),
+            is_late,
+            deadline,
+            transfer.started_at,
+        )
 
     def _list_moving_transfers(self, now: float) -> list[QueuedTransfer]:
         """An upload that only awaits its verification has left the link."""
