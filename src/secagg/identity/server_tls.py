@@ -9,13 +9,8 @@ from secagg.errors import ConfigurationError
 from secagg.identity.certificate_watcher import CertificateWatcher
 from secagg.identity.revocations import load_revocations
 
+_MODE_ENABLE_PARTIAL_WRITE = 1
 _CIPHER_SUITES = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
-
-
-def _store_secret(connection: SSL.Connection, key_log_line: bytes) -> None:
-    """Keep a secret of the handshake in the connection's application data, by its label."""
-    label, _, secret = key_log_line.decode().split()
-    connection.set_app_data((connection.get_app_data() or {}) | {label: bytes.fromhex(secret)})
 
 
 class ServerCredentials:
@@ -43,7 +38,8 @@ class ServerCredentials:
         context.set_options(SSL.OP_NO_TICKET | SSL.OP_CIPHER_SERVER_PREFERENCE)
         context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
         context.set_session_id(b"secagg")
-        context.set_keylog_callback(_store_secret)
+        context.set_mode(SSL.MODE_RELEASE_BUFFERS)
+        context.clear_mode(_MODE_ENABLE_PARTIAL_WRITE)  # One call then sends many records.
         directory = self._directory
         try:
             context.use_certificate_file(str(directory.certificate_path))

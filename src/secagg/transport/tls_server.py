@@ -1,8 +1,8 @@
-"""An asyncio TLS server, for the ports that carry models and uploads.
+"""An asyncio TLS server on pyOpenSSL, for the ports that carry models and uploads.
 
 The standard library links the system's OpenSSL, and asyncio copies every byte through two memory
-buffers. This transport uses the recent OpenSSL of the `cryptography` wheel, through
-`tls_handshake` and `tls_records`. journal/coordinator-cpu.md has the measurements.
+buffers. This transport lets the recent OpenSSL of the `cryptography` wheel use the socket
+directly. journal/coordinator-cpu.md has the measurements.
 
 After a socket error, uvloop runs the callbacks of a descriptor once more and then drops them
 silently. Each callback must therefore detect the error itself, or register a new poll.
@@ -19,17 +19,16 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
-from OpenSSL import SSL
+from cryptography.hazmat.bindings.openssl.binding import Binding
+from OpenSSL import SSL, crypto
 
 from secagg.transport.accept_queue import AcceptQueue
 from secagg.transport.read_batches import ReadBatcher
-from secagg.transport.tls_handshake import ServerHandshake
 from secagg.transport.tls_records import (
     MAX_RECORD_WIRE_BYTES,
     RECORD_BYTES,
-    RecordBuffers,
-    RecordLayer,
     allocate_buffer,
+    decrypt_records,
 )
 from secagg.transport.traffic import server_traffic
 
@@ -50,16 +49,12 @@ class _ListenerState:
     handshakes: dict["TlsTransport", int] = field(default_factory=dict)
     """The transports whose handshake has not ended, with their indexes in order of arrival."""
     read_buffer: memoryview = field(
-        default_factory=lambda: allocate_buffer(_READ_BYTES + MAX_RECORD_WIRE_BYTES)
+        default_factory=lambda: allocate_buffer(_READ_BYTES + RECORD_BYTES)
     )
-    record_buffers: RecordBuffers = field(default_factory=RecordBuffers)
 
 
 class TlsTransport(asyncio.Transport):
     """The protocol is created after the handshake. The extra `peer_certificate` is in DER."""
-
-    _records: RecordLayer
-    """It exists once the handshake is complete."""
 
     def __init__(
         self,
@@ -82,41 +77,38 @@ class TlsTransport(asyncio.Transport):
         self._create_protocol = create_protocol
         self._protocol: asyncio.Protocol | None = None
         self._unsent: deque[memoryview] = deque()
-        """The plaintext that the socket has not accepted completely."""
         self._unsent_size = 0
-        self._ciphertext: bytes | memoryview = b""
-        """What the socket has not accepted of the handshake, or of the last batch of records."""
-        self._encrypted_size = 0
-        """The bytes at the start of `_unsent` that this batch holds."""
         self._uncounted_size = 0
-        self._low_water_size = 1
         self._batcher: ReadBatcher | None = None
         self._readable: asyncio.Future[None] | None = None
         self._is_reading = self._is_writing_paused = self._is_closing = self._is_closed = False
+        self._tls = SSL.Connection(context, sock)
+        self._tls.set_accept_state()
         self._timer = self._loop.call_later(_HANDSHAKE_SECONDS, self.abort)
-        self._loop.add_reader(self._descriptor, self._continue_handshake, ServerHandshake(context))
-        self._shared = shared
+        self._loop.add_reader(self._descriptor, self._continue_handshake)
+        self._handshakes, self._read_buffer = shared.handshakes, shared.read_buffer
 
-    def _continue_handshake(self, handshake: ServerHandshake) -> None:
+    def _continue_handshake(self) -> None:
+        self._loop.remove_writer(self._descriptor)
         try:
-            try:
-                is_complete = handshake.read_messages(self._socket)
-            finally:
-                self._ciphertext = bytes(self._ciphertext) + handshake.take_output()
-                self._start_writing()
-            if not is_complete or self._is_closed:
-                return
-            self._records = handshake.create_record_layer(self._shared.record_buffers)
-        except (SSL.Error, OSError) as error:
+            self._tls.do_handshake()
+        except SSL.WantReadError:
+            return
+        except SSL.WantWriteError:
+            self._loop.add_writer(self._descriptor, self._continue_handshake)
+            return
+        except SSL.Error as error:
             logger.debug("TLS handshake with %s failed: %s", self._info["peername"], error)
             self.abort()
             return
         self._timer.cancel()
-        del self._shared.handshakes[self]
+        del self._handshakes[self]
         # A handshake can succeed on a reset socket, whose poll uvloop is about to drop.
         self._loop.remove_reader(self._descriptor)
-        if (certificate := handshake.get_peer_certificate()) is not None:
-            self._info["peer_certificate"] = certificate
+        if (certificate := self._tls.get_peer_certificate()) is not None:
+            self._info["peer_certificate"] = crypto.dump_certificate(
+                crypto.FILETYPE_ASN1, certificate
+            )
         try:
             self._protocol = self._create_protocol()
             self.resume_reading()
@@ -129,14 +121,15 @@ class TlsTransport(asyncio.Transport):
         self.abort()
 
     def _read_records(self) -> None:
-        buffer = self._shared.read_buffer
-        size, failure, is_empty = self._records.receive_records(self._socket, buffer)
+        """The buffer has room for whole records, so OpenSSL keeps nothing that epoll cannot see."""
+        buffer = self._read_buffer
+        size, failure = decrypt_records(self._tls, buffer, _READ_BYTES)
         server_traffic.received_bytes += size
         # A read reports a reset only after the last record, and this call may be the last.
-        if not is_empty and (
+        if size >= _READ_BYTES and (
             error_number := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
         ):
-            failure = ConnectionResetError(os.strerror(error_number))
+            failure = SSL.SysCallError(error_number, os.strerror(error_number))
         if size and self._protocol is not None:
             try:
                 self._protocol.data_received(bytes(buffer[:size]))
@@ -145,47 +138,47 @@ class TlsTransport(asyncio.Transport):
         if failure is not None:
             self._finish_after_read(failure)
 
-    def _finish_after_read(self, failure: OSError | EOFError) -> None:
-        self.has_received_eof = isinstance(failure, EOFError)
-        self._finish(None if self.has_received_eof else failure)
+    def _finish_after_read(self, failure: SSL.Error) -> None:
+        is_truncated = isinstance(failure, SSL.SysCallError) and failure.args[0] == -1
+        self.has_received_eof = is_truncated or isinstance(failure, SSL.ZeroReturnError)
+        self._finish(None if self.has_received_eof else ConnectionResetError(str(failure)))
 
     @contextlib.contextmanager
     def bypass_protocol(self) -> Iterator[None]:
-        """Bytes go to `receive_chunk` instead. The protocol must not resume reading meanwhile."""
+        """Bytes go to `receive_into` instead. The protocol must not resume reading meanwhile."""
         self.pause_reading()
         try:
             yield
         finally:
             if not self._is_closed:
-                self._set_low_water_size(1)
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
                 self.resume_reading()
 
-    async def receive_chunk(self, size: int, timeout_seconds: float) -> memoryview:
-        """Return about `size` bytes, or those that have arrived at a timeout or a failure.
+    async def receive_into(self, buffer: memoryview, timeout_seconds: float) -> int:
+        """Fill `buffer` and return the byte count, which is less after a timeout or a failure.
 
-        The bytes wait in the socket, so that all connections reuse memory that is still cached.
         The bytes before a failure are returned before the protocol learns of it.
         """
-        if not self._is_closing:
-            missing_size = size - len(self._records.incomplete_record)
-            await self._wait_for_bytes(missing_size, self._loop.time() + timeout_seconds)
-        if self._is_closing:
+        await asyncio.sleep(0)  # A fast sender never empties the socket; let other tasks run.
+        size, deadline = 0, self._loop.time() + timeout_seconds
+        while not self._is_closing:
+            byte_count, failure = decrypt_records(self._tls, buffer[size:], len(buffer) - size)
+            size += byte_count
+            server_traffic.received_bytes += byte_count
+            if failure is not None:
+                self._finish_after_read(failure)
+            elif size == len(buffer) or self._loop.time() >= deadline:
+                return size
+            else:
+                # OpenSSL may already hold most of a record, which the kernel no longer counts.
+                await self._wait_for_bytes(len(buffer) - size - MAX_RECORD_WIRE_BYTES, deadline)
+        if not size:
             raise ConnectionResetError("the connection closed before the last byte")
-        buffer = allocate_buffer(size + MAX_RECORD_WIRE_BYTES)
-        byte_count, failure, _ = self._records.receive_records(self._socket, buffer)
-        server_traffic.received_bytes += byte_count
-        if failure is not None:
-            self._finish_after_read(failure)
-        return buffer[:byte_count]
-
-    def _set_low_water_size(self, size: int) -> None:
-        if size != self._low_water_size:
-            self._low_water_size = size
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
+        return size
 
     async def _wait_for_bytes(self, byte_count: int, deadline: float) -> None:
         """The socket is polled only here, or the loop would spin while the caller uses a chunk."""
-        self._set_low_water_size(max(1, byte_count))
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, max(1, byte_count))
         self._loop.add_reader(self._descriptor, self._wake_receiver)
         self._readable = self._loop.create_future()
         timer = self._loop.call_at(deadline + _TIMER_RESOLUTION_SECONDS, self._wake_receiver)
@@ -232,46 +225,36 @@ class TlsTransport(asyncio.Transport):
             return
         self._unsent.append(view := memoryview(data).cast("B"))
         self._unsent_size += len(view)
-        if len(self._unsent) == 1:
-            self._start_writing()
+        if len(self._unsent) == 1 and not self._send_unsent():
+            self._loop.add_writer(self._descriptor, self._continue_writing)
         if self._unsent_size > _HIGH_WATER_BYTES and not self._is_writing_paused and self._protocol:
             self._is_writing_paused = True
             self._protocol.pause_writing()
 
-    def _start_writing(self) -> None:
-        if not self._send_unsent():
-            self._loop.add_writer(self._descriptor, self._continue_writing)
-
     def _send_unsent(self) -> bool:
         """Return False if the socket is full."""
-        while self._ciphertext or self._unsent:
-            if not self._ciphertext:
-                batch = self._records.encrypt_prefix(self._unsent[0])
-                self._ciphertext, self._encrypted_size = batch
-            try:
-                size = self._socket.send(self._ciphertext)
-            except BlockingIOError:
-                return False
-            except OSError as error:
-                self._finish(ConnectionResetError(str(error)))
-                break
-            if size < len(self._ciphertext):
-                self._ciphertext = memoryview(self._ciphertext)[size:]
-                return False
-            self._ciphertext = b""
-            if self._encrypted_size:
-                self._remove_sent_prefix()
+        # Uncorked, every 16 KiB record would be a segment of its own, and would wake the peer.
+        is_bulk = self._unsent_size > RECORD_BYTES
+        if is_bulk:
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+        try:
+            while self._unsent:
+                size = self._tls.send(self._unsent[0])
+                self._unsent_size -= size
+                server_traffic.sent_bytes += max(0, size - self._uncounted_size)
+                self._uncounted_size = max(0, self._uncounted_size - size)
+                if size == len(self._unsent[0]):
+                    self._unsent.popleft()
+                else:
+                    self._unsent[0] = self._unsent[0][size:]
+        except (SSL.WantWriteError, SSL.WantReadError):
+            return False
+        except SSL.Error as error:
+            self._finish(ConnectionResetError(str(error)))
+        finally:
+            if is_bulk and not self._is_closed:
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
         return True
-
-    def _remove_sent_prefix(self) -> None:
-        size, self._encrypted_size = self._encrypted_size, 0
-        self._unsent_size -= size
-        server_traffic.sent_bytes += max(0, size - self._uncounted_size)
-        self._uncounted_size = max(0, self._uncounted_size - size)
-        if size == len(self._unsent[0]):
-            self._unsent.popleft()
-        else:
-            self._unsent[0] = self._unsent[0][size:]
 
     def _continue_writing(self) -> None:
         if not self._send_unsent() or self._is_closed:
@@ -297,14 +280,14 @@ class TlsTransport(asyncio.Transport):
             return
         self.pause_reading()
         self._is_closing = True
-        if self._unsent or self._ciphertext:
+        if self._unsent:
             self._timer = self._loop.call_later(_CLOSE_SECONDS, self.abort)
         else:
             self._shut_down()
 
     def _shut_down(self) -> None:
-        with contextlib.suppress(OSError):
-            self._socket.send(self._records.encrypt_close_notify())
+        with contextlib.suppress(SSL.Error):
+            self._tls.shutdown()
         self._finish(None)
 
     def abort(self) -> None:
@@ -318,8 +301,10 @@ class TlsTransport(asyncio.Transport):
         self._unsent_size = 0
         self._unsent.clear()
         self._timer.cancel()
-        self._ciphertext = b""
-        self._shared.handshakes.pop(self, None)
+        self._handshakes.pop(self, None)
+        # pyOpenSSL leaves a failed write in the thread's error queue, where the next connection
+        # that has no data to read would find it.
+        Binding.lib.ERR_clear_error()
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
