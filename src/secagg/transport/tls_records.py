@@ -36,6 +36,8 @@ def decrypt_records(
 
 
 def _get_failure(connection: SSL.Connection, result: int) -> SSL.Error | None:
+    if Binding.lib.SSL_get_error(connection._ssl, result) == Binding.lib.SSL_ERROR_WANT_READ:
+        return None  # Every read ends with this, and an exception would cost more than the read.
     try:
         connection._raise_ssl_error(connection._ssl, result)
     except (SSL.WantReadError, SSL.WantWriteError):

@@ -79,6 +79,7 @@ class TlsTransport(asyncio.Transport):
         self._unsent: deque[memoryview] = deque()
         self._unsent_size = 0
         self._uncounted_size = 0
+        self._low_water_size = 1
         self._batcher: ReadBatcher | None = None
         self._readable: asyncio.Future[None] | None = None
         self._is_reading = self._is_writing_paused = self._is_closing = self._is_closed = False
@@ -145,43 +146,46 @@ class TlsTransport(asyncio.Transport):
 
     @contextlib.contextmanager
     def bypass_protocol(self) -> Iterator[None]:
-        """Bytes go to `receive_into` instead. The protocol must not resume reading meanwhile."""
+        """Bytes go to `receive_chunk` instead. The protocol must not resume reading meanwhile."""
         self.pause_reading()
         try:
             yield
         finally:
             if not self._is_closed:
-                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+                self._set_low_water_size(1)
                 self.resume_reading()
 
-    async def receive_into(self, buffer: memoryview, timeout_seconds: float) -> int:
-        """Fill `buffer` and return the byte count, which is less after a timeout or a failure.
+    async def receive_chunk(self, size: int, timeout_seconds: float) -> memoryview:
+        """Return `size` bytes or up to a record more, or fewer after a timeout or a failure.
 
+        The bytes wait in the socket, so that all connections reuse memory that is still cached.
         The bytes before a failure are returned before the protocol learns of it.
         """
-        await asyncio.sleep(0)  # A fast sender never empties the socket; let other tasks run.
-        size, deadline = 0, self._loop.time() + timeout_seconds
-        while not self._is_closing:
-            byte_count, failure = decrypt_records(self._tls, buffer[size:], len(buffer) - size)
-            size += byte_count
-            server_traffic.received_bytes += byte_count
-            if failure is not None:
-                self._finish_after_read(failure)
-            elif size == len(buffer) or self._loop.time() >= deadline:
-                return size
-            else:
-                # OpenSSL may already hold most of a record, which the kernel no longer counts.
-                await self._wait_for_bytes(len(buffer) - size - MAX_RECORD_WIRE_BYTES, deadline)
-        if not size:
+        if not self._is_closing:
+            # OpenSSL may already hold most of a record, which the kernel no longer counts.
+            await self._wait_for_bytes(size - MAX_RECORD_WIRE_BYTES, timeout_seconds)
+        if self._is_closing:
             raise ConnectionResetError("the connection closed before the last byte")
-        return size
+        buffer = allocate_buffer(size + RECORD_BYTES)
+        byte_count, failure = decrypt_records(self._tls, buffer, size)
+        server_traffic.received_bytes += byte_count
+        if failure is not None:
+            self._finish_after_read(failure)
+        return buffer[:byte_count]
 
-    async def _wait_for_bytes(self, byte_count: int, deadline: float) -> None:
+    def _set_low_water_size(self, size: int) -> None:
+        if size != self._low_water_size:
+            self._low_water_size = size
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
+
+    async def _wait_for_bytes(self, byte_count: int, timeout_seconds: float) -> None:
         """The socket is polled only here, or the loop would spin while the caller uses a chunk."""
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, max(1, byte_count))
+        self._set_low_water_size(max(1, byte_count))
         self._loop.add_reader(self._descriptor, self._wake_receiver)
         self._readable = self._loop.create_future()
-        timer = self._loop.call_at(deadline + _TIMER_RESOLUTION_SECONDS, self._wake_receiver)
+        timer = self._loop.call_later(
+            timeout_seconds + _TIMER_RESOLUTION_SECONDS, self._wake_receiver
+        )
         try:
             await self._readable
         finally:
