@@ -16,6 +16,7 @@ from secagg.concurrency import run_until_first_returns
 from secagg.configuration import NodeDirectory
 from secagg.coordinator.core.main import run_core
 from secagg.coordinator.garbage_collection import collect_garbage_forever
+from secagg.coordinator.huge_pages import collapse_heap_forever
 from secagg.coordinator.ingest.upload_memory import DESCRIPTOR_VARIABLE, UploadMemory
 from secagg.coordinator.services import (
     ProcessServices,
@@ -52,6 +53,7 @@ async def _run_role(
     await run_until_first_returns(
         run_worker(services) if is_worker else run_core(services, store, worker_count),
         collect_garbage_forever(),
+        collapse_heap_forever(),
         send_unstored_revocations_forever(services.credentials.revocations),
         send_heartbeats_forever(lambda: services.peers.degradations, services.links.changed),
     )

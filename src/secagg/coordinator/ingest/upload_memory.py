@@ -20,6 +20,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import NamedTuple, Self
 
+from secagg.coordinator.huge_pages import HUGE_PAGE_BYTES, MADV_COLLAPSE
 from secagg.protocol.wire import BytesLike
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -30,9 +31,7 @@ _BUFFER_COUNT = 256
 _MAX_CAPACITY = 4 * 2**30
 """Also the distance between two buffers in the file."""
 _MEMORY_FRACTION = 1 / 8
-_HUGE_PAGE_BYTES = 2 * 2**20
 _MAP_FIXED = 0x10
-_MADV_COLLAPSE = 25
 _INTEGER = struct.Struct("<Q")
 _KEY = struct.Struct("<3Q")
 _ENTRY = struct.Struct("<5Q")
@@ -83,18 +82,18 @@ def _allocate_huge_pages(descriptor: int, offset: int, size: int) -> None:
     `MADV_COLLAPSE` needs one page in each huge page, and an aligned address, which `mmap.mmap`
     cannot request.
     """
-    for start in range(offset, offset + size, _HUGE_PAGE_BYTES):
+    for start in range(offset, offset + size, HUGE_PAGE_BYTES):
         os.posix_fallocate(descriptor, start, 1)
-    with mmap.mmap(-1, size + _HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE) as region:
+    with mmap.mmap(-1, size + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE) as region:
         address = ctypes.addressof(ctypes.c_char.from_buffer(region))
         range_arguments = (
-            ctypes.c_void_p(address + -address % _HUGE_PAGE_BYTES),
+            ctypes.c_void_p(address + -address % HUGE_PAGE_BYTES),
             ctypes.c_size_t(size),
         )
         libc, protection = ctypes.CDLL(None), mmap.PROT_READ | mmap.PROT_WRITE
         flags = mmap.MAP_SHARED | _MAP_FIXED
         if libc.mmap(*range_arguments, protection, flags, descriptor, ctypes.c_int64(offset)) != -1:
-            libc.madvise(*range_arguments, _MADV_COLLAPSE)
+            libc.madvise(*range_arguments, MADV_COLLAPSE)
 
 
 class UploadBuffer:
@@ -181,7 +180,7 @@ class UploadMemory:
         """Return False unless all uploads then fit into `capacity_fraction` of the capacity."""
         if (descriptor := self._descriptor) is None:
             return False
-        size += -size % _HUGE_PAGE_BYTES
+        size += -size % HUGE_PAGE_BYTES
         (capacity,) = _INTEGER.unpack(os.pread(descriptor, _INTEGER.size, 0))
         with self._lock:
             entries = list(self._iterate_entries())
