@@ -81,6 +81,10 @@ class ReplicaLinks:
         """By job, as that job's latest commit stored it."""
         self.views: dict[str, StateView] = {}
         self.hints: dict[str, Hints] = {}
+        self.settings = Settings()
+        """Those of the job with the shortest rounds. They set the timeouts that all jobs share."""
+        self._workload: Workload | None = None
+        """Every message needs it. It is None after a change of its inputs."""
         self.health = HealthReporter()
         self._nodes: tuple[NodeAddress, ...] = ()
         """Those that the leader last listed as linked."""
@@ -121,12 +125,6 @@ class ReplicaLinks:
         return next((verdicts[name] for verdicts in sources if name in verdicts), None)
 
     @property
-    def settings(self) -> Settings:
-        """Those of the job with the shortest rounds. They set the timeouts that all jobs share."""
-        settings = (state.current_settings for state in self.states.values())
-        return min(settings, key=lambda item: item.round_seconds, default=Settings())
-
-    @property
     def longest_liveness_seconds(self) -> float:
         """For a wait that must outlast the liveness timeout of any job."""
         settings = [state.current_settings for state in self.states.values()] or [Settings()]
@@ -140,11 +138,17 @@ class ReplicaLinks:
 
     def set_view(self, view: StateView) -> None:
         self.views[view.state.job] = view
+        self._workload = None
         self.changed.notify()
 
     @property
     def workload(self) -> Workload:
         """The sum over all jobs."""
+        if self._workload is None:
+            self._workload = self._compute_workload()
+        return self._workload
+
+    def _compute_workload(self) -> Workload:
         node_count = max(len(self._peers.config.replicas), len(self._peers.linked_nodes))
         workloads = [
             Workload.create(
@@ -353,6 +357,7 @@ class ReplicaLinks:
         self.hints |= update.hints
         if update.nodes is not None:
             self._nodes = self._peers.linked_nodes = update.nodes
+            self._workload = None
         if is_new or update.hints or update.nodes is not None:
             self.changed.notify()
 
@@ -389,6 +394,9 @@ class ReplicaLinks:
         self.states[state.job] = state
         for job, item in list(self.states.items()):
             self.states[job] = item.adopt_federation(self.federation)
+        settings = (item.current_settings for item in self.states.values())
+        self.settings = min(settings, key=lambda item: item.round_seconds)
+        self._workload = None
         self.changed.notify()
 
     def _detach(self, link: _Link) -> None:
@@ -399,4 +407,5 @@ class ReplicaLinks:
             self._peers.linked_nodes = [
                 node for node in self._peers.linked_nodes if node.name != link.replica.name
             ]
+            self._workload = None
             self.changed.notify()

@@ -1,5 +1,7 @@
 """Operational settings: timing and the averaged metrics. They are not signed."""
 
+from functools import cached_property
+
 from secagg.protocol.wire import Document
 
 MAX_METRIC_COUNT = 32
@@ -15,21 +17,21 @@ class Settings(Document, frozen=True, kw_only=True):
     """Names of the training metrics that are averaged under the masks."""
     paused: bool = False
 
-    @property
+    @cached_property
     def liveness_timeout_seconds(self) -> float:
         """A connection that carries no message for this long is treated as lost."""
         return min(max(self.round_seconds / 40, 2.0), 15.0)
 
-    @property
+    @cached_property
     def heartbeat_seconds(self) -> float:
         return self.liveness_timeout_seconds / 5
 
-    @property
+    @cached_property
     def probe_seconds(self) -> float:
         """How long a round waits for a site to measure its link."""
         return self.round_seconds / 20
 
-    @property
+    @cached_property
     def upload_window_seconds(self) -> float:
         """Time from opening to the upload deadline. The rest is for unmasking and one failover."""
         reserve_seconds = max(self.round_seconds / 20, min(self.round_seconds * 0.4, 6.0))

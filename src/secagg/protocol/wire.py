@@ -54,10 +54,10 @@ def decode(data: BytesLike, expected_type: Any) -> Any:
             f"cannot decode document: format_version={actual}, expected 1 to {FORMAT_VERSION}; "
             "upgrade secagg if the document comes from a later release"
         )
-    if expected_type not in _decoders:
-        _decoders[expected_type] = msgspec.msgpack.Decoder(expected_type)
+    if (decoder := _decoders.get(expected_type)) is None:
+        decoder = _decoders[expected_type] = msgspec.msgpack.Decoder(expected_type)
     try:
-        return _decoders[expected_type].decode(memoryview(data)[1:])
+        return decoder.decode(memoryview(data)[1:])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"cannot decode document: {_shorten_error(str(error))}") from None
 
