@@ -365,6 +365,26 @@ def test_flipped_bit_never_changes_published_version(data):
         assert outcome.reason is AbortReason.CHECKSUM_MISMATCH
 
 
+def test_packed_sum_is_overwritten_only_after_its_last_view_is_gone():
+    def pack_repeatedly(upload_format, total):
+        first = np.frombuffer(total.pack()[1:], np.uint8)
+        expected = first.copy()
+        total.words += 1
+        second = total.pack()
+        address = np.frombuffer(second, np.uint8).ctypes.data
+        assert np.array_equal(first, expected) and second[1:] != expected.data
+        del second
+        total.words -= 1
+        other = np.empty(upload_format.sum_size, np.uint8)  # It would take the freed memory.
+
+        third = np.frombuffer(total.pack(), np.uint8)
+
+        assert third.ctypes.data == address != other.ctypes.data
+        assert np.array_equal(third[1:], expected)
+
+    assert isinstance(create_aggregation().aggregate(corrupt_sum=pack_repeatedly), DecodedVersion)
+
+
 @pytest.mark.parametrize("fault", ["double_count", "vector_counted_twice", "missed_mask"])
 def test_wrong_sum_aborts(fault):
     aggregation = create_aggregation()

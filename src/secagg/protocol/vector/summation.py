@@ -1,9 +1,11 @@
 """The running sum of masked uploads."""
 
+import weakref
 from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from secagg.protocol.kernel import add_packed, pack_words
 from secagg.protocol.vector.encoding import (
@@ -57,6 +59,9 @@ class PartialSum:
         array = np.zeros(self._vector_size + upload_format.trailer.size, dtype=np.uint8)
         self.data = array.data
         self.words = array[: self._vector_size].view(np.uint32)
+        self._packed_array: NDArray[np.uint8] | None = None
+        self._packed_export: Callable[[], object] = lambda: None
+        """A weak reference that lives as long as any view of the last result of `pack`."""
 
     @property
     def trailer(self) -> int:
@@ -76,9 +81,16 @@ class PartialSum:
         self._add_trailer(ending[: self._format.trailer.size])
         return ending[self._format.trailer.size :]
 
+    def _allocate_packed_buffer(self) -> memoryview:
+        """New pages cost more than the packing, so a result that nobody holds is overwritten."""
+        if self._packed_array is None or self._packed_export() is not None:
+            self._packed_array = np.empty(self._format.sum_size, np.uint8)
+        self._packed_export = weakref.ref(export := self._packed_array[:])
+        return export.data
+
     def pack(self) -> memoryview:
         """Return a copy without unchanged segments, and without the bits above each width."""
-        packed = np.empty(self._format.sum_size, np.uint8).data
+        packed = self._allocate_packed_buffer()
         for ranges in self._format.list_ranges_by_block(SUM_POSITION):
             for item in ranges:
                 words = self.words[item.start : item.stop]
@@ -104,7 +116,7 @@ class PartialSum:
 
     def release_memory(self) -> None:
         """End this object's use, which a reference cycle of a cancelled task may outlast."""
-        del self.data, self.words
+        del self.data, self.words, self._packed_array
 
     def _add_trailer(self, trailer: BytesLike) -> None:
         total = self.trailer + int.from_bytes(trailer, "little")
