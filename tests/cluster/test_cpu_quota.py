@@ -55,6 +55,22 @@ def test_core_count_is_the_smallest_limit(tmp_path, membership, files, expected_
     assert get_usable_core_count(tmp_path) == expected_count
 
 
+@pytest.mark.parametrize(
+    ("sample_size", "model_size", "max_file_count", "expected_count"),
+    [
+        pytest.param(20, 80e6, 2**19, 1, id="small_sample"),
+        pytest.param(600, 80e6, 2**19, 3, id="main_job"),
+        pytest.param(600, 800e6, 2**19, 9, id="large_model"),
+        pytest.param(2000, 1e3, 2**19, 10, id="large_sample"),
+        pytest.param(600, 80e6, 1024, 10, id="few_descriptors"),
+    ],
+)
+def test_worker_count_follows_the_load(sample_size, model_size, max_file_count, expected_count):
+    count = main.get_needed_worker_count(sample_size, sample_size * model_size, max_file_count)
+
+    assert count == expected_count
+
+
 def test_automatic_worker_count_stays_within_the_quota(tmp_path, monkeypatch):
     (node,) = create_small_federation(tmp_path / "federation").node_directories
     node.genesis_path.unlink()  # The size of the federation would be the lower limit.
