@@ -144,3 +144,41 @@ def test_file_is_closed_if_its_caller_is_cancelled_while_it_opens(tmp_path):
     asyncio.run(run_test())
 
     assert files[0].closed
+
+
+def test_batched_calls_share_a_thread_and_keep_their_own_outcomes():
+    async def run_calls():
+        batcher, jobs = concurrency.ThreadBatcher(), []
+        loop = asyncio.get_running_loop()
+        run_in_executor = loop.run_in_executor
+        loop.run_in_executor = lambda *arguments: jobs.append(1) or run_in_executor(*arguments)
+        for _ in range(2):
+            first, failure, last = await asyncio.gather(
+                *(batcher.run_to_completion(lambda n=n: 6 // n) for n in (1, 0, 2)),
+                return_exceptions=True,
+            )
+            assert (first, type(failure), last) == (6, ZeroDivisionError, 3)
+        assert len(jobs) == 2
+
+    asyncio.run(run_calls())
+
+
+def test_cancelled_call_of_a_batch_completes_and_cancels_no_other():
+    may_finish = threading.Event()
+
+    async def cancel_first_call():
+        batcher = concurrency.ThreadBatcher()
+        cancelled, other = (
+            asyncio.create_task(batcher.run_to_completion(lambda: may_finish.wait(30)))
+            for _ in range(2)
+        )
+        await asyncio.sleep(0)
+        cancelled.cancel()
+        await asyncio.sleep(0.01)
+        assert not cancelled.done()
+        may_finish.set()
+        assert await other is True
+        await asyncio.wait([cancelled])
+        assert cancelled.cancelled()
+
+    asyncio.run(cancel_first_call())

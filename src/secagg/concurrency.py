@@ -1,6 +1,7 @@
 """Small building blocks for tasks and threads."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import io
 import logging
@@ -97,15 +98,48 @@ async def sleep_excluding_stalls(seconds: float) -> None:
 
 async def run_in_thread_to_completion(function: Callable[[], ResultT]) -> ResultT:
     """Like `asyncio.to_thread`, but a cancellation waits, so that no write outlives its caller."""
-    future = asyncio.get_running_loop().run_in_executor(None, function)
+    return await _await_completion(asyncio.get_running_loop().run_in_executor(None, function))
+
+
+async def _await_completion(future: asyncio.Future[ResultT]) -> ResultT:
     try:
         return await asyncio.shield(future)
     except asyncio.CancelledError:
         while not future.done():
             with contextlib.suppress(asyncio.CancelledError):
                 await asyncio.wait([future])
-        future.exception()  # Nobody needs the outcome, but asyncio logs an unretrieved failure.
+        if not future.cancelled():
+            future.exception()  # Nobody needs the outcome, but asyncio logs an unretrieved failure.
         raise
+
+
+class ThreadBatcher:
+    """Runs the calls of one loop iteration in one thread, whose wake-up costs more than a write."""
+
+    def __init__(self) -> None:
+        self._calls: list[Callable[[], None]] = []
+        self._batch: asyncio.Task[None] | None = None
+        """The task that will take `_calls`."""
+
+    async def run_to_completion(self, function: Callable[[], ResultT]) -> ResultT:
+        """Like `run_in_thread_to_completion`. It returns after the batch's last call."""
+        outcome: concurrent.futures.Future[ResultT] = concurrent.futures.Future()
+
+        def store_outcome() -> None:
+            try:
+                outcome.set_result(function())
+            except Exception as error:
+                outcome.set_exception(error)
+
+        self._calls.append(store_outcome)
+        self._batch = self._batch or asyncio.create_task(self._run_batch())
+        await _await_completion(self._batch)
+        return outcome.result()
+
+    async def _run_batch(self) -> None:
+        calls, self._calls = self._calls, []
+        self._batch = None
+        await run_in_thread_to_completion(lambda: [call() for call in calls])
 
 
 @contextlib.asynccontextmanager

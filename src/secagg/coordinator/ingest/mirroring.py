@@ -5,7 +5,6 @@ distant node, the uploads are divided among several connections, because loss li
 """
 
 import asyncio
-import contextlib
 import itertools
 import logging
 from collections.abc import Callable
@@ -165,9 +164,12 @@ class Mirroring:
     def _write_pieces(self, pieces: dict[MirrorRange, memoryview]) -> dict[int, int]:
         sizes = {}
         for (slot, start, _), piece in pieces.items():
-            sizes[slot] = self._files.create_file(slot)
-            with contextlib.suppress(RequestError):  # The sender continues from the returned size.
+            if not start:
+                self._files.create_file(slot)
+            try:
                 sizes[slot] = self._files.append_bytes(slot, start, piece)
+            except RequestError:  # The sender continues from the returned size.
+                sizes[slot] = self._files.create_file(slot)
         return sizes
 
 

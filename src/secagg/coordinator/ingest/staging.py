@@ -19,7 +19,7 @@ from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
-from secagg.concurrency import open_in_thread, run_in_thread_to_completion
+from secagg.concurrency import ThreadBatcher, open_in_thread
 from secagg.coordinator.ingest.upload_memory import BufferKey, UploadBuffer, UploadMemory
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import BytesLike
@@ -60,8 +60,14 @@ def _get_directory_id(directory: Path) -> int:
 
 
 class StagedRun:
-    def __init__(self, directory: Path, memory: UploadMemory | None = None) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        memory: UploadMemory | None = None,
+        writes: ThreadBatcher | None = None,
+    ) -> None:
         """The name of `directory` is the run's sequence number."""
+        self._writes = writes or ThreadBatcher()
         self._directory, self._memory = directory, memory or UploadMemory()
         self._directory_id = _get_directory_id(directory.parent)
 
@@ -128,7 +134,7 @@ class StagedRun:
             yield append_to_buffer
         else:
             async with open_in_thread(functools.partial(self.open_file, slot, offset)) as file:
-                yield lambda offset, data: run_in_thread_to_completion(
+                yield lambda offset, data: self._writes.run_to_completion(
                     functools.partial(append_to_file, file, offset, data)
                 )
 
@@ -159,11 +165,12 @@ class Staging:
         """Several directories may share the node's `memory`."""
         directory.mkdir(parents=True, exist_ok=True)
         self._directory, self.memory = directory, memory or UploadMemory()
+        self._writes = ThreadBatcher()
 
     def get_run(self, run: RunView) -> StagedRun:
         """Does not block."""
         sequence_number = run.context.descriptor.sequence_number
-        return StagedRun(self._directory / str(sequence_number), self.memory)
+        return StagedRun(self._directory / str(sequence_number), self.memory, self._writes)
 
     def get_free_size(self) -> int:
         self._directory.mkdir(parents=True, exist_ok=True)
