@@ -1,5 +1,8 @@
 """Fast downloads wait for their turn during a slow one, and never delay it, in virtual time."""
 
+import asyncio
+import dataclasses
+
 import numpy as np
 import pytest
 
@@ -64,3 +67,29 @@ def test_fast_links_fetch_the_first_model_in_turn_while_the_opening_awaits_a_slo
         world.wait_for_version(1, LAYOUT.round_seconds)
         assert world.checker.survivor_sets == [set(range(LAYOUT.site_count))]
         assert max(site.downlink.byte_count for site in world.sites) < 1.5 * model_size
+
+
+def test_site_that_has_never_trained_needs_only_a_delta_when_its_attempt_opens():
+    layout = dataclasses.replace(LAYOUT, site_count=12)
+    model_size = 4 * layout.parameter_count
+    with open_world(0, layout) as world:
+        world.checker.max_error = 2e-4
+        produce_update, sizes_at_training = world.workload.produce_update, {}
+
+        async def train_slowly(index, model, context):
+            sizes_at_training[index] = world.sites[index].downlink.byte_count
+            await asyncio.sleep(0.6 * layout.round_seconds)
+            return await produce_update(index, model, context)
+
+        world.workload.produce_update = train_slowly
+        world.wait_for_version(1, 2 * layout.round_seconds)
+        sizes = [site.downlink.byte_count for site in world.sites]
+        world.wait_for_version(2, 2 * layout.round_seconds)
+
+        first_sample, second_sample = world.checker.survivor_sets
+        assert second_sample - first_sample
+        for index in second_sample - first_sample:
+            assert sizes[index] > model_size
+            assert sizes_at_training[index] - sizes[index] < 0.8 * model_size
+        for index in set(range(layout.site_count)) - first_sample - second_sample:
+            assert sizes[index] < model_size / 2

@@ -29,11 +29,13 @@ class Site:
     has_trained: bool
     upload_rate: int | None = None
     stalls_at: float = math.inf
+    holds_model: bool = True
+    """A site that has never trained fetches one while it is announced, if the round has time."""
     started_at: float | None = None
 
     @property
     def size(self):
-        return DELTA_SIZE if self.has_trained or self.rate <= SLOW_RATE else MODEL_SIZE
+        return DELTA_SIZE if self.holds_model else MODEL_SIZE
 
     @property
     def requested_at(self):
@@ -124,7 +126,7 @@ def get_longest_wait(sites):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize(("trained_fraction", "max_gbps"), [(0.25, 3.0), (1.0, 1.5)])
+@pytest.mark.parametrize(("trained_fraction", "max_gbps"), [(0.25, 2.5), (0.5, 2.5), (1.0, 1.5)])
 def test_main_job_has_a_low_peak_and_no_later_report(seed, trained_fraction, max_gbps):
     sites = run_downloads(create_sites(seed, trained_fraction))
 
@@ -150,6 +152,19 @@ def test_site_with_a_slow_uplink_never_waits():
 
 def test_nothing_waits_before_any_site_has_trained():
     assert get_longest_wait(run_downloads(create_sites(trained_fraction=0.0))) <= 5
+
+
+@pytest.mark.parametrize("holds_model", [False, True])
+@pytest.mark.parametrize(("divisor", "max_seconds"), [(1, 48), (30, 3)])
+def test_site_that_has_never_trained_waits_only_for_a_busy_node(holds_model, divisor, max_seconds):
+    """Unpaced, the main job's 38 GB of models and deltas queue for bandwidth for up to 60 s."""
+    sites = create_sites(site_counts={rate: n // divisor for rate, n in SITE_COUNTS.items()})
+    for site in sites:
+        site.holds_model = holds_model or site.has_trained or site.rate <= SLOW_RATE
+
+    run_downloads(sites)
+
+    assert get_longest_wait([site for site in sites if not site.has_trained]) <= max_seconds
 
 
 def test_long_trainers_and_sites_that_may_be_like_them_start_at_once():

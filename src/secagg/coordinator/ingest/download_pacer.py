@@ -4,8 +4,10 @@ An attempt waits for the report of a site that first downloads on a slow link, a
 faster site's download may wait as long as its own training still ends before that. Without a slow
 download, nothing waits. No I/O; the caller passes the cluster time.
 
-Sites state how long they last trained. A site that has never trained is assumed to need as long
-as the longest of those. journal/download-pacing.md has the alternatives.
+Sites state how long they last trained. One that has never trained may have no slack, so it has
+fetched the previous version during the round before. Its delta waits only while the node is at its
+peak rate, and never longer than whole models would queue for bandwidth. It starts even earlier if
+the longest stated time requires that. journal/download-pacing.md has the alternatives.
 """
 
 import math
@@ -31,6 +33,10 @@ _MIN_STATED_COUNT = 8
 _MAX_STATED_COUNT = 1000
 _MIN_RATE = 40e6
 """In bytes a second. A lower peak would relieve no node's link."""
+_UNTRAINED_RATE = 82e6
+"""The lowest rate while a site that has never trained waits. Three nodes then send 2 Gbps."""
+_MAX_UNTRAINED_WAIT_FRACTION = 0.08
+"""Of `round_seconds`, from the opening."""
 _SOCKET_BUFFER_BYTES = 4 * 2**20
 """A worker counts bytes as sent while they are still in its socket."""
 
@@ -168,10 +174,16 @@ class DownloadPacer:
         )
 
         def get_latest_start(download: _WaitingDownload) -> float:
-            return download.get_latest_start(last_report_time, assumed_seconds)
+            start = download.get_latest_start(last_report_time, assumed_seconds)
+            if download.request.training_seconds or (attempt := view.state.attempt) is None:
+                return start
+            max_seconds = _MAX_UNTRAINED_WAIT_FRACTION * attempt.settings.round_seconds
+            return min(start, attempt.opened_at + max_seconds)
 
         waiting = sorted(self._waiting.items(), key=lambda item: get_latest_start(item[1]))
         reservations, node_rate, due_count = self._reservations, _MIN_RATE, 0
+        if not all(download.request.training_seconds for _, download in waiting):
+            node_rate = _UNTRAINED_RATE
         if not self._awaits_requests(view, now):
             # The lowest constant rate at which each download starts by its latest start.
             due_count = sum(get_latest_start(download) <= now for _, download in waiting)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import random
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
@@ -34,6 +35,8 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _BUSY_RETRY_SECONDS = 0.05
+_FIRST_PREFETCH_FRACTIONS = (0.22, 0.55)
+"""Of `round_seconds`, from the announcement. The sampled sites have their model by then."""
 _MIN_NOT_FOUND_COUNT = 8
 _MIN_NOT_FOUND_SECONDS = 2.0
 """A file counts as lost only after both limits, because one node may merely lag."""
@@ -125,7 +128,11 @@ class Downloader:
         return True
 
     async def _wait_until_download_is_due(self) -> None:
-        """A fast link prefetches only the base of its attempt: two downloads cost more than one."""
+        """A fast link prefetches only the base of its attempt: two downloads cost more than one.
+
+        A site that has never trained is the exception. No node knows how long its download may
+        wait at the opening, so it should then need only a delta.
+        """
         connection = self._connection
 
         def is_urgent() -> bool:
@@ -134,8 +141,14 @@ class Downloader:
         def get_delay_seconds() -> float | None:
             return connection.status.prefetch_delay_seconds if connection.status else None
 
-        await connection.changed.wait_until(lambda: is_urgent() or get_delay_seconds() is not None)
-        await connection.changed.wait_until(is_urgent, get_delay_seconds())
+        timeout_seconds = None
+        if connection.status is not None and not self._get_training_milliseconds():
+            fraction = random.uniform(*_FIRST_PREFETCH_FRACTIONS)
+            timeout_seconds = fraction * connection.status.round_seconds
+        if await connection.changed.wait_until(
+            lambda: is_urgent() or get_delay_seconds() is not None, timeout_seconds
+        ):
+            await connection.changed.wait_until(is_urgent, get_delay_seconds())
 
     def _set_held_digest(self, digest: bytes | None) -> None:
         if digest != self.held_digest:
