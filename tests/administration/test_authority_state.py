@@ -49,6 +49,8 @@ ACCEPTED_VALUES = {
     "threat_model": ["malicious", "semi_honest"],
     "max_sample_count": ["1", str(MAX_SAMPLE_COUNT), "unlimited"],
     "max_update_norm": ["1e-30", "1000", "1e30", "unlimited"],
+    "evaluate_every": ["1", "10", "never"],
+    "evaluation_accepts_disclosure": ["true", "false"],
     "worker_count": ["1", "auto"],
 }
 

@@ -32,6 +32,8 @@ POLICY_KEYS = (
     "min_changed_sites",
     "server_learning_rate",
     "server_momentum",
+    "evaluate_every",
+    "evaluation_accepts_disclosure",
 )
 
 _METRIC_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_./@-]{0,63}")
@@ -106,6 +108,8 @@ _RULES = {
     "min_changed_sites": _create_number_rule(int, 1, MAX_SAMPLE_SIZE),
     "server_learning_rate": _create_number_rule(float, 0.01, 10),
     "server_momentum": _create_number_rule(float, 0, 0.99),
+    "evaluate_every": _create_number_rule(int, 1, 10**9, "never"),
+    "evaluation_accepts_disclosure": _BOOLEAN_RULE,
     "worker_count": _create_number_rule(int, 1, MAX_WORKER_COUNT, "auto"),
 }
 
@@ -159,6 +163,11 @@ def format_value(key: str, value: object) -> str:
 
 def select_policy_values(values: Mapping[str, Any]) -> dict[str, Any]:
     return {key: value for key, value in values.items() if key in POLICY_KEYS}
+
+
+def requires_groups(values: Mapping[str, Any]) -> bool:
+    """Whether the parsed `values` schedule evaluations that count only complete fixed groups."""
+    return bool(values.get("evaluate_every")) and not values.get("evaluation_accepts_disclosure")
 
 
 def apply_settings(settings: Settings, values: Mapping[str, Any]) -> Settings:

@@ -18,7 +18,7 @@ from secagg.cli.options import (
     Timeout,
     create_group,
 )
-from secagg.cli.output import print_json, print_line, print_table
+from secagg.cli.output import print_json, print_line, print_notes, print_table
 from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError
 from secagg.protocol.jobs import DEFAULT_JOB
@@ -106,7 +106,11 @@ def set_settings(
     job: Job = DEFAULT_JOB,
 ) -> None:
     """Change settings from the next attempt on. Policy keys need the authority's directory."""
+    import asyncio
+
     from secagg.administration.authority.membership import change_policy
+    from secagg.administration.control.tasks import prepare_scheduled_evaluations
+    from secagg.administration.directories import FederationDirectory
     from secagg.administration.settings import (
         parse_settings,
         select_policy_values,
@@ -119,6 +123,8 @@ def set_settings(
             "worker_count belongs to one node; change it in its node.json and restart the node"
         )
     if policy_values := select_policy_values(values):
+        federation = FederationDirectory(directory)
+        print_notes(asyncio.run(prepare_scheduled_evaluations(federation, job, values, timeout)))
         commit_and_report(
             directory,
             lambda authority, state: change_policy(

@@ -46,19 +46,26 @@ def add_job(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Add a model with its own versions, settings and policy. It trains on the enrolled sites."""
-    from secagg.administration.control.jobs import create_job
-    from secagg.administration.directories import FederationDirectory
-    from secagg.administration.settings import split_assignments
+    import asyncio
 
+    from secagg.administration.control.jobs import create_job
+    from secagg.administration.control.tasks import prepare_scheduled_evaluations
+    from secagg.administration.directories import FederationDirectory
+    from secagg.administration.settings import parse_settings, split_assignments
+
+    federation = FederationDirectory(directory)
+    values = split_assignments(assignments or ())
+    changes = parse_settings(values)
+    print_notes(asyncio.run(prepare_scheduled_evaluations(federation, job, changes, timeout)))
     created = run_with_client(
         directory,
         timeout,
         lambda client: create_job(
             client,
-            FederationDirectory(directory),
+            federation,
             job,
             model,
-            split_assignments(assignments or ()),
+            values,
             frozen_patterns=select_frozen_patterns(frozen, no_frozen),
             accepts_disclosure=accepts_disclosure,
         ),

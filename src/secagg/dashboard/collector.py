@@ -1,5 +1,6 @@
 """Polls the cluster for the page. The cost to the cluster does not grow with the open pages."""
 
+import asyncio
 import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable
@@ -11,6 +12,7 @@ from secagg.administration.authority.trainer_config import format_config
 from secagg.administration.monitoring.report import ExcludedSite, StatusReport, collect_report
 from secagg.administration.queries.client import MAX_ATTEMPT_COUNT, ClusterClient
 from secagg.concurrency import Notifier, run_until_first_returns
+from secagg.dashboard.evaluations import EvaluationHistory
 from secagg.dashboard.history import VersionHistory
 from secagg.errors import SecaggError
 from secagg.protocol import chain, wire
@@ -18,6 +20,7 @@ from secagg.protocol.manifest import Evidence
 from secagg.protocol.operations import AttemptRecord
 
 POLL_SECONDS = 1.0
+EVALUATION_POLL_SECONDS = 5.0
 REQUEST_TIMEOUT_SECONDS = 3.0
 VERSION_PAGE_SIZE = 10
 MAX_ORGANIZATION_COUNT = 10
@@ -81,6 +84,8 @@ class Collector:
     def __init__(self, directory: Path) -> None:
         self.client = _PollingClient(directory)
         self._directory, self._history = directory, VersionHistory()
+        self._evaluations = EvaluationHistory()
+        self._evaluation_error: str | None = None
         self._report: StatusReport | None = None
         self._reported_at = 0.0
         self._report_changed = Notifier()
@@ -93,7 +98,21 @@ class Collector:
         await run_until_first_returns(
             self._poll_forever("status", self._update_report),
             self._poll_forever("versions", self._update_history),
+            self._poll_evaluations_forever(),
         )
+
+    async def _poll_evaluations_forever(self) -> NoReturn:
+        """An error here says nothing about the training, so only this section shows it."""
+        while True:
+            if not self._history.items:
+                await self._report_changed.wait(POLL_SECONDS)
+                continue
+            try:
+                await self._evaluations.fetch_results(self.client, self._history.items)
+                self._evaluation_error = None
+            except (SecaggError, OSError) as error:
+                self._evaluation_error = f"Cannot read the newest evaluations: {error}"
+            await asyncio.sleep(EVALUATION_POLL_SECONDS)
 
     async def _poll_forever(self, name: str, update: Callable[[], Awaitable[None]]) -> NoReturn:
         while True:
@@ -148,6 +167,8 @@ class Collector:
             "report_age_seconds": time.monotonic() - self._reported_at,
             "errors": list(self._errors.values()),
             "curves": self._history.curves if self._history.items else None,
+            "evaluations": self._evaluations.overview,
+            "evaluation_error": self._evaluation_error,
             "cut_offs": self._cut_offs[:MAX_ORGANIZATION_COUNT],
             "unlisted_organization_count": len(self._cut_offs[MAX_ORGANIZATION_COUNT:]),
             "recorded_attempt_count": self._recorded_attempt_count,

@@ -40,10 +40,11 @@ class VersionHistory:
             for name, value in item.manifest.metrics.items():
                 if math.isfinite(value):
                     self._samples[name].extend((item.manifest.version, value))
-        self.curves = [_create_curve(name, samples) for name, samples in self._samples.items()]
+        self.curves = [create_curve(name, samples) for name, samples in self._samples.items()]
 
 
-def _create_curve(name: str, samples: Sequence[float]) -> Curve:
+def create_curve(name: str, samples: Sequence[float]) -> Curve:
+    """`samples` are alternating versions and values, in ascending order of versions."""
     versions, values = np.array(samples).reshape(-1, 2).T
     starts = np.arange(0, len(values), math.ceil(len(values) / MAX_CURVE_POINT_COUNT))
     sizes = np.diff(starts, append=len(values))

@@ -35,7 +35,14 @@ def form_groups(authority: Authority, state: AuthorityState) -> Decision:
     return Decision(state) if roster == state.roster else _sign_roster(authority, state, roster)
 
 
-def require_usable_group(roster: Roster) -> None:
+def add_evaluation_groups(roster: Roster) -> Roster:
+    """Return `roster` with the groups that `evaluate_every` needs, or raise if it can have none."""
+    roster = replace(roster, groups=extend_groups(roster))
+    require_usable_group(roster, "set evaluation_accepts_disclosure=true")
+    return roster
+
+
+def require_usable_group(roster: Roster, acceptance: str = "pass --accept-disclosure") -> None:
     if list_usable_groups(roster):
         return
     sites = [roster.sites[index] for index in list_enrolled_sites(roster)]
@@ -48,7 +55,7 @@ def require_usable_group(roster: Roster) -> None:
     raise ConfigurationError(
         f"a task counts only complete fixed groups, each of {MIN_GROUP_SIZE} or more "
         f"organizations, but {cause}; or, if the members accept that two sums can give one site's "
-        "values, pass --accept-disclosure"
+        f"values, {acceptance}"
     )
 
 

@@ -26,6 +26,7 @@ from secagg.administration.authority.policy import (
 )
 from secagg.administration.authority.record import Authority, AuthorityState, NodeRecord
 from secagg.administration.roster import RosterRow, fold_organization, normalize_rows
+from secagg.administration.settings import requires_groups
 from secagg.errors import ConfigurationError
 from secagg.identity.certificates import PublicKey, Role, compute_key_digest, encode_certificate
 from secagg.identity.issuance import CertificateRequest, get_issue_time_ns, read_node_address
@@ -105,7 +106,8 @@ def _sign_membership(
             sites=tuple(entries),
             replaced_keys=replaced_keys,
         )
-        if roster.groups:  # Scheduled evaluations count new sites without a further command.
+        # Scheduled evaluations count new sites without a further command.
+        if roster.groups or requires_groups(values):
             roster = replace(roster, groups=extend_groups(roster))
         state = replace(state, signed_roster=sign_document(authority.signing_key, roster))
     return Decision(state, notes=notes)

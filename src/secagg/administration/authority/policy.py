@@ -85,6 +85,8 @@ def derive_policy(
         min_changed_sites=min_changed_sites,
         server_learning_rate=values.get("server_learning_rate", 1.0),
         server_momentum=values.get("server_momentum", 0.0),
+        evaluate_every=values.get("evaluate_every"),
+        evaluation_accepts_disclosure=values.get("evaluation_accepts_disclosure", False),
     )
 
 
@@ -130,6 +132,11 @@ def list_policy_notes(policy: Policy, organizations: Sequence[str]) -> list[str]
             f"being {uncovered_organizations[0]}: a sample can hold up to "
             f"{policy.max_sites_per_organization} sites of one organization. Raise min_survivors "
             "and max_colluding_sites, or add organizations, to cover them."
+        )
+    if policy.evaluate_every and policy.evaluation_accepts_disclosure:
+        notes.append(
+            "Scheduled evaluations count every site, so two of them that differ by one site can "
+            "give its values."
         )
     if policy.min_survivors == policy.sample_size:
         notes.append(

@@ -72,7 +72,7 @@ class JobRecord(wire.Document, frozen=True):
     """The fields of `AuthorityState` of which each further job has its own."""
 
     signed_policy: bytes
-    policy_values: dict[str, int | float | str | None]
+    policy_values: dict[str, bool | int | float | str | None]
     policy_digests: dict[int, bytes] = {}  # noqa: RUF012 - msgspec copies the default
     skipped_policy_serials: tuple[tuple[int, int], ...] = ()
 
@@ -90,7 +90,7 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     genesis: bytes
     signed_roster: bytes
     signed_policy: bytes
-    policy_values: dict[str, int | float | str | None]
+    policy_values: dict[str, bool | int | float | str | None]
     """The policy keys that were set. The others are derived again after each roster change."""
     invited_sites: dict[str, str]
     """The organization of each site ID that `init` listed for later enrollment."""

@@ -5,13 +5,23 @@ import dataclasses
 import os
 import time
 from collections.abc import Callable, Mapping, Sequence
+from typing import Any
 
-from secagg.administration.authority.groups import form_groups, require_usable_group
-from secagg.administration.authority.record import lock_authority
+from secagg.administration.authority.groups import (
+    add_evaluation_groups,
+    form_groups,
+    require_usable_group,
+)
+from secagg.administration.authority.record import (
+    lock_authority,
+    lock_authority_path,
+    read_authority_state,
+)
 from secagg.administration.control.synchronization import commit_decision
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.tasks import TaskResult, format_task_id, load_task_result
+from secagg.administration.settings import requires_groups
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Policy, Roster, TrainerConfig, verify_policy
@@ -69,6 +79,21 @@ class TaskOptions:
 async def ensure_groups(directory: FederationDirectory, timeout_seconds: float) -> Sequence[str]:
     """Sign and install the groups of the sites that are in none. Return notes for the operator."""
     return (await commit_decision(directory, form_groups, timeout_seconds)).notes
+
+
+async def prepare_scheduled_evaluations(
+    directory: FederationDirectory, job: str, changes: Mapping[str, Any], timeout_seconds: float
+) -> Sequence[str]:
+    """Install the groups that the policy of `job` needs after `changes`, before it is signed."""
+    if changes.keys().isdisjoint({"evaluate_every", "evaluation_accepts_disclosure"}):
+        return []
+    with lock_authority_path(directory) as path:
+        state = read_authority_state(path)
+    is_known = job == DEFAULT_JOB or job in state.jobs
+    values = {**(state.select_job(job).policy_values if is_known else {}), **changes}
+    if not requires_groups(values) or add_evaluation_groups(state.roster) == state.roster:
+        return []
+    return await ensure_groups(directory, timeout_seconds)
 
 
 def _create_request(

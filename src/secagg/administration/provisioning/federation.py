@@ -12,6 +12,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
+from secagg.administration.authority.groups import add_evaluation_groups
 from secagg.administration.authority.nodes import create_node_config, write_node_directory
 from secagg.administration.authority.policy import (
     derive_policy,
@@ -28,7 +29,12 @@ from secagg.administration.directories import FederationDirectory, create_direct
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.provisioning.enrollment import encode_invitation
 from secagg.administration.roster import RosterRow, create_numbered_rows, normalize_rows
-from secagg.administration.settings import apply_settings, parse_settings, select_policy_values
+from secagg.administration.settings import (
+    apply_settings,
+    parse_settings,
+    requires_groups,
+    select_policy_values,
+)
 from secagg.cluster.etcd_binary import require_etcd
 from secagg.cluster.first_boot import prepare_first_boot
 from secagg.configuration import ClientConfig, ClientDirectory, Genesis, NodeAddress, encode_config
@@ -109,6 +115,8 @@ def create_federation(
         operator_config = _write_operator(staging, authority, policy.federation_id, replicas)
         enrolled_rows = [] if enroll_by_request else rows
         roster = _write_sites(staging, authority, operator_config, enrolled_rows, report_progress)
+        if enrolled_rows and requires_groups(values):
+            roster = add_evaluation_groups(roster)
         genesis = Genesis(
             manifest=manifest,
             signed_policy=sign_document(authority.signing_key, policy),

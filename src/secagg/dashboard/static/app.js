@@ -165,10 +165,26 @@ function createNodes(nodes) {
   return createTable(["Node", "State", "Version", "Sites"], nodes.map(listCells));
 }
 
+function getCurveWidth(curves, sectionWidth) {
+  const columnCount = curves.length > 1 && sectionWidth > 2 * MIN_CURVE_WIDTH ? 2 : 1;
+  return Math.floor(sectionWidth / columnCount);
+}
+
+function createEvaluations([evaluations, error, sectionWidth]) {
+  if (!evaluations) return createNote(error ?? "No scheduled evaluation has ended yet.");
+  const { curves, latest_version: version, latest_failure: failure } = evaluations;
+  const width = getCurveWidth(curves, sectionWidth);
+  const outcome = failure ? `failed: ${failure}` : `counted ${formatQuantity(evaluations.latest_site_count, "site")}.`;
+  return [
+    curves.map((curve) => createCurve(curve, width, `evaluation ${curve.name}`)),
+    createNote(`The evaluation of version ${formatCount(version)} ${outcome}`),
+    error && createNote(error),
+  ];
+}
+
 function createCurves([curves, sectionWidth]) {
   if (!curves) return createNote("The metrics are unknown until the versions can be read.");
-  const columnCount = curves.length > 1 && sectionWidth > 2 * MIN_CURVE_WIDTH ? 2 : 1;
-  const width = Math.floor(sectionWidth / columnCount);
+  const width = getCurveWidth(curves, sectionWidth);
   return curves.length
     ? curves.map((curve) => createCurve(curve, width))
     : createNote("No version has metrics yet. A trainer returns them in TrainResult.metrics.");
@@ -296,6 +312,12 @@ async function updatePage() {
     createCurrentExclusions,
   );
   renderSection("curves", [overview.curves, getElement("curves").clientWidth - 1], createCurves);
+  getElement("evaluation-section").hidden = !overview.evaluations && !report?.settings?.evaluate_every;
+  renderSection(
+    "evaluations",
+    [overview.evaluations, overview.evaluation_error, getElement("evaluations").clientWidth - 1],
+    createEvaluations,
+  );
   renderSection(
     "cut-offs",
     [overview.cut_offs, overview.unlisted_organization_count, overview.recorded_attempt_count],

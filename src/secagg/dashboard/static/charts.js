@@ -11,7 +11,7 @@ import {
 const HEIGHT = 200;
 const PLOT = { left: 56, rightMargin: 22, top: 10, bottom: HEIGHT - 22 };
 const MIN_TRIMMED_POINT_COUNT = 6;
-const selectedVersions = new Map(); // By curve name, so that a selection outlasts a new version.
+const selectedVersions = new Map(); // By selection key, so that a selection outlasts a new version.
 
 // `counts` holds [state, count] pairs. The bar is full at `total`.
 export function createStackedBar(counts, total, formatAmount = formatCount) {
@@ -77,7 +77,7 @@ function getAxisRange(points) {
   return [Math.min(...values), Math.max(...values)];
 }
 
-export function createCurve(curve, width) {
+export function createCurve(curve, width, selectionKey = curve.name) {
   const right = width - PLOT.rightMargin;
   const points = curve.points.map(([first, last, mean, min, max]) => ({
     first, last, mean, min, max, version: (first + last) / 2,
@@ -109,15 +109,15 @@ export function createCurve(curve, width) {
   const findNearest = (getDistance) =>
     points.reduce((best, point) => (getDistance(point) < getDistance(best) ? point : best));
   const getSelected = () => {
-    const version = selectedVersions.get(curve.name) ?? curve.latest_version;
+    const version = selectedVersions.get(selectionKey) ?? curve.latest_version;
     return findNearest((point) => Math.abs(point.version - version));
   };
   const selectPoint = (point) => {
     if (point) {
-      selectedVersions.set(curve.name, point.version);
+      selectedVersions.set(selectionKey, point.version);
       showValue(point.first, point.last, point.mean);
     } else {
-      selectedVersions.delete(curve.name);
+      selectedVersions.delete(selectionKey);
       showValue(curve.latest_version, curve.latest_version, curve.latest_value);
     }
   };
@@ -133,7 +133,7 @@ export function createCurve(curve, width) {
     event.preventDefault();
     selectPoint(points[indexByKey[event.key]]);
   };
-  selectPoint(selectedVersions.has(curve.name) && getSelected());
+  selectPoint(selectedVersions.has(selectionKey) && getSelected());
 
   const chart = createSvgElement(
     "svg",
