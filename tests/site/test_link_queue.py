@@ -129,6 +129,7 @@ def run_uploads(*jobs):
         pytest.param([(100, 400), (50, 100, 30)], [150, 80], id="preemption"),
         pytest.param([(100, 300), (100, 300, 30)], [100, 200], id="equal_deadlines"),
         pytest.param([(100, 200), (4, 400, 30)], [104, 38], id="small_upload_is_exempt"),
+        pytest.param([(100, math.inf), (7, 400, 30)], [107, 37], id="small_one_precedes_prefetch"),
         pytest.param([(50, 300, 0, 200), (100, 400)], [250, 100], id="not_admitted"),
         pytest.param([(50, 300, 0, 60), (100, 400)], [110, 150], id="admitted_later"),
         pytest.param([(200, 100), (100, 150)], [300, 100], id="late_upload_goes_last"),

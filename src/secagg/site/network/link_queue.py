@@ -58,6 +58,10 @@ class QueuedTransfer:
     def is_stalled(self, now: float) -> bool:
         return self.recovery_size > 0 or now - self.progressed_at > self.get_stall_seconds()
 
+    def is_moving(self, now: float) -> bool:
+        """An upload that only awaits its verification has left the link."""
+        return self.bytes_left > 0 and not self.is_stalled(now)
+
     def add_bytes(self, byte_count: int) -> None:
         now = get_monotonic_time()
         self.record_stall(now)
@@ -74,6 +78,8 @@ class LinkQueue:
     def __init__(self, get_peak_rate: Callable[[], int]) -> None:
         self._get_peak_rate = get_peak_rate
         self._running: list[QueuedTransfer] = []
+        self._running_exempt: list[QueuedTransfer] = []
+        """They never wait, and only a transfer that has no deadline yet waits for them."""
         self._changed = Notifier()
 
     def _get_priority(self, transfer: QueuedTransfer, now: float) -> _Priority:
@@ -89,21 +95,19 @@ class LinkQueue:
             transfer.started_at,
         )
 
-    def _list_moving_transfers(self, now: float) -> list[QueuedTransfer]:
-        """An upload that only awaits its verification has left the link."""
-        return [item for item in self._running if item.bytes_left > 0 and not item.is_stalled(now)]
-
     @property
     def is_busy(self) -> bool:
         """Whether a large transfer of a round, or a prefetch, is using the link."""
-        transfers = self._list_moving_transfers(get_monotonic_time())
-        return any(not item.is_background for item in transfers)
+        now = get_monotonic_time()
+        return any(item.is_moving(now) and not item.is_background for item in self._running)
 
     def is_blocked(self, transfer: QueuedTransfer) -> bool:
         now = get_monotonic_time()
+        priority, others = self._get_priority(transfer, now), self._running
+        if priority.deadline == math.inf and not transfer.is_background:
+            others = others + self._running_exempt
         return not transfer.is_exempt and any(
-            self._get_priority(other, now) < self._get_priority(transfer, now)
-            for other in self._list_moving_transfers(now)
+            other.is_moving(now) and self._get_priority(other, now) < priority for other in others
         )
 
     async def wait_for_turn(self, transfer: QueuedTransfer, size: int) -> None:
@@ -117,13 +121,11 @@ class LinkQueue:
         """Raise `PreemptedError` if another transfer has taken the turn since `wait_for_turn`."""
         transfer.bytes_left = size
         transfer.progressed_at = get_monotonic_time()
-        if transfer.is_exempt:
-            yield
-            return
+        running = self._running_exempt if transfer.is_exempt else self._running
         if self.is_blocked(transfer):
             raise PreemptedError
         transfer.started_at = get_monotonic_time()
-        self._running.append(transfer)
+        running.append(transfer)
         self._changed.notify()
         try:
             yield
@@ -132,10 +134,11 @@ class LinkQueue:
             if transfer.bytes_left <= 0:
                 transfer.recovery_size = 0
             transfer.started_at = math.inf
-            self._running.remove(transfer)
+            running.remove(transfer)
             self._changed.notify()
 
     async def raise_when_preempted(self, transfer: QueuedTransfer) -> NoReturn:
         while not self.is_blocked(transfer):
-            await self._changed.wait(_POLL_SECONDS if len(self._running) > 1 else None)
+            is_alone = len(self._running) + len(self._running_exempt) == 1
+            await self._changed.wait(None if is_alone else _POLL_SECONDS)
         raise PreemptedError
