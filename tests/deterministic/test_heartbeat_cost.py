@@ -1,5 +1,6 @@
 """What a worker does for the heartbeats of a long report phase, in virtual time."""
 
+import dataclasses
 from collections import Counter
 
 from secagg.coordinator.worker.sessions import SessionHub
@@ -56,3 +57,24 @@ def test_only_sessions_whose_report_is_awaited_are_read_at_once(monkeypatch):
 
         assert world.run_for(200.0, lambda: world.phase == "size_reveal")
         assert all(session.transport._batcher is None for session in sessions)
+
+
+def test_checkpoint_rebuilds_only_the_statuses_of_its_members(monkeypatch):
+    built_indexes, collect_messages = set(), SessionHub._collect_messages
+
+    def record_index(hub, session, view):
+        built_indexes.add(session.index)
+        return collect_messages(hub, session, view)
+
+    with open_world(0, dataclasses.replace(LAYOUT, parameter_count=2**15)) as world:
+        world.checker.max_error = 2e-4
+        world.sites[0].uplink.bytes_per_second = 600
+        world.sites[1].uplink.bytes_per_second = 3000
+        assert world.run_for(LAYOUT.round_seconds, lambda: world.phase == "upload")
+        world.run_for(15.0)
+        monkeypatch.setattr(SessionHub, "_collect_messages", record_index)
+
+        world.run_for(70.0)
+
+        assert world.phase == "upload"
+        assert built_indexes - {0} == {1}  # A reply may wait behind the slowest upload.

@@ -36,7 +36,7 @@ from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.requests import accept_answer, build_requests
 from secagg.protocol.rounds.site_heartbeats import IDLE_FACTOR, Outlook
 from secagg.protocol.rounds.site_processes import ProcessConflict, SiteProcess
-from secagg.protocol.rounds.state import Phase
+from secagg.protocol.rounds.state import ClusterState, Phase
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.wire import encode
 from secagg.transport.read_batches import ReadBatcher
@@ -55,6 +55,14 @@ _NETWORK_SECONDS = 2.0
 _MIN_DOWNLOAD_HEARTBEATS = 2
 """A site whose download lasts this many more heartbeats does not report before the next one."""
 _NO_CONFLICT = ProcessConflict()
+
+
+def _omit_checkpoints(state: ClusterState) -> ClusterState:
+    """Return what the status of every site depends on. A checkpoint concerns only its members."""
+    attempt = state.attempt
+    if attempt is not None:
+        attempt = replace(attempt, run=replace(attempt.run, checkpoints=()))
+    return replace(state, attempt=attempt, sequence_number=0, updated_at=0.0)
 
 
 class Session:
@@ -435,10 +443,14 @@ class SessionHub:
             )
             view, hints = follower.view, follower.hints
             site_hints = (hints.run, hints.cut_off, hints.process_conflicts, hints.prefetch_seconds)
-            if view is not previous_view or site_hints != previous_site_hints:
-                self._revision += 1
             if view is None:
                 continue
+            is_common_state_new = view is not previous_view and (
+                previous_view is None
+                or _omit_checkpoints(view.state) != _omit_checkpoints(previous_view.state)
+            )
+            if is_common_state_new or site_hints != previous_site_hints:
+                self._revision += 1
             if previous_view is not None and view.roster is not previous_view.roster:
                 for session in self._iterate_sessions():
                     if find_site_index(view.roster, session.connection.identity) is None:
