@@ -164,7 +164,12 @@ def test_site_that_has_never_trained_waits_only_for_a_busy_node(holds_model, div
 
     run_downloads(sites)
 
-    assert get_longest_wait([site for site in sites if not site.has_trained]) <= max_seconds
+    untrained = [site for site in sites if not site.has_trained and site.rate > SLOW_RATE]
+    assert get_longest_wait(untrained) <= max_seconds
+    for site in untrained:  # A delta on a slower link ends before an unpaced model would.
+        end_time = site.started_at + site.size / site.rate
+        arrival_seconds = 0 if holds_model else 5
+        assert end_time <= (MODEL_SIZE / site.rate + arrival_seconds if site.rate < 5e6 else 49)
 
 
 def test_long_trainers_and_sites_that_may_be_like_them_start_at_once():

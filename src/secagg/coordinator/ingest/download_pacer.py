@@ -6,7 +6,7 @@ download, nothing waits. No I/O; the caller passes the cluster time.
 
 Sites state how long they last trained. One that has never trained may have no slack, so it has
 fetched the previous version during the round before. Its delta waits only while the node is at its
-peak rate, and never longer than whole models would queue for bandwidth. It starts even earlier if
+peak rate, and about as long as whole models would queue for bandwidth. It starts even earlier if
 the longest stated time requires that. journal/download-pacing.md has the alternatives.
 """
 
@@ -35,8 +35,8 @@ _MIN_RATE = 40e6
 """In bytes a second. A lower peak would relieve no node's link."""
 _UNTRAINED_RATE = 82e6
 """The lowest rate while a site that has never trained waits. Three nodes then send 2 Gbps."""
-_MAX_UNTRAINED_WAIT_FRACTION = 0.08
-"""Of `round_seconds`, from the opening."""
+_UNTRAINED_END_FRACTION = 0.08
+"""Of `round_seconds`. Such a site's download ends this long after the opening, at the latest."""
 _SOCKET_BUFFER_BYTES = 4 * 2**20
 """A worker counts bytes as sent while they are still in its socket."""
 
@@ -177,8 +177,8 @@ class DownloadPacer:
             start = download.get_latest_start(last_report_time, assumed_seconds)
             if download.request.training_seconds or (attempt := view.state.attempt) is None:
                 return start
-            max_seconds = _MAX_UNTRAINED_WAIT_FRACTION * attempt.settings.round_seconds
-            return min(start, attempt.opened_at + max_seconds)
+            end_time = attempt.opened_at + _UNTRAINED_END_FRACTION * attempt.settings.round_seconds
+            return min(start, download.get_latest_start(end_time, 0.0))
 
         waiting = sorted(self._waiting.items(), key=lambda item: get_latest_start(item[1]))
         reservations, node_rate, due_count = self._reservations, _MIN_RATE, 0
