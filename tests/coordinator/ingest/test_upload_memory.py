@@ -152,3 +152,15 @@ def test_full_memory_starts_a_checkpoint_that_frees_enough(buffer_count, needs_m
         state.request_memory()
 
     assert (state.get_checkpoint_delay(0.0, should_flush=False, needs_disk=False) == 0) is is_due
+
+
+@pytest.mark.parametrize(
+    ("round_sizes", "expected_count"),
+    [([], 8), ([100], 8), ([100, 1], 8), ([100, 50], 12), ([100, 100], 16), ([100] * 4, 21)],
+)
+def test_capacity_grows_with_the_jobs_up_to_a_limit(descriptor, round_sizes, expected_count):
+    memory = UploadMemory(descriptor)
+    memory.scale_capacity(round_sizes)
+
+    keys = (BufferKey(1, 1, slot) for slot in range(40))
+    assert sum(memory.assign_buffer(key, PAGE_BYTES) for key in keys) == expected_count

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 from collections import defaultdict
 from collections.abc import Hashable
 from typing import NoReturn
@@ -30,6 +31,7 @@ from secagg.coordinator.ingest.run_ingest import RunIngest
 from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
 from secagg.coordinator.services import NodeServices, ProcessServices
 from secagg.errors import UnavailableError
+from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import decode, encode
 from secagg.transport.errors import ErrorCode, RequestError
@@ -138,6 +140,13 @@ class IngestOwner:
             del run  # It holds the base model, which the next version replaces.
 
     async def _ingest_run(self, services: NodeServices, run: RunView) -> None:
+        services.staging.memory.scale_capacity(
+            [
+                view.policy.sample_size * view.pacing.upload_size
+                for view in self._links.views.values()
+                if get_idle_seconds(view.state, 0.0) < math.inf or view.run is not None
+            ]
+        )
         ingest = RunIngest(
             services, run, self._upload_budget, self._corruptions, self._ingests.values()
         )
@@ -285,6 +294,8 @@ class IngestOwner:
                 budget.end_transfer(key)
         self._transfers_changed.notify()
         self._download_queue.start_transfers()
+        if not any(item.has_ended for item in transfers):
+            return  # Each run also tries its queue at every `SAMPLE_SECONDS`.
         # The run with the earliest deadline gets the bandwidth that has become free.
         for ingest in sorted(
             self._ingests.values(), key=lambda item: item.state.run.attempt.upload_deadline

@@ -17,7 +17,7 @@ import mmap
 import os
 import struct
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple, Self
 
 from secagg.coordinator.huge_pages import HUGE_PAGE_BYTES, MADV_COLLAPSE
@@ -31,6 +31,8 @@ _BUFFER_COUNT = 256
 _MAX_CAPACITY = 4 * 2**30
 """Also the distance between two buffers in the file."""
 _MEMORY_FRACTION = 1 / 8
+_MAX_CAPACITY_FACTOR = 8 / 3
+"""Several jobs together get at most a third of the memory."""
 _MAP_FIXED = 0x10
 _INTEGER = struct.Struct("<Q")
 _KEY = struct.Struct("<3Q")
@@ -150,6 +152,12 @@ class UploadMemory:
         """Without a `descriptor` from `create_memory_file`, there is no buffer."""
         self._descriptor = descriptor
         self._lock = threading.Lock()
+        self._capacity_factor = 1.0
+
+    def scale_capacity(self, round_sizes: Collection[int]) -> None:
+        """`round_sizes` has each job's bytes of uploads. The file's capacity is for the largest."""
+        job_count = sum(round_sizes) / max([1, *round_sizes])
+        self._capacity_factor = min(max(job_count, 1.0), _MAX_CAPACITY_FACTOR)
 
     def _iterate_entries(self) -> Iterator[_Entry]:
         """Of the buffers after the last one in use or with pages, only the first is included."""
@@ -182,6 +190,7 @@ class UploadMemory:
             return False
         size += -size % HUGE_PAGE_BYTES
         (capacity,) = _INTEGER.unpack(os.pread(descriptor, _INTEGER.size, 0))
+        capacity *= self._capacity_factor
         with self._lock:
             entries = list(self._iterate_entries())
             if any(entry.key == key for entry in entries):
