@@ -382,8 +382,11 @@ class Connection:
                 # A job with a longer interval uses the last heartbeat before that interval ends.
                 next_heartbeat_at = get_monotonic_time() + self._report_seconds
                 if next_heartbeat_at >= reported_at[job] + self._get_report_seconds(job):
+                    # The heartbeats of a job with a shorter interval show that the site is alive.
+                    is_redundant = self._get_report_seconds(job) > self._report_seconds
+                    is_first = reported_at[job] == -math.inf
                     reported_at[job] = get_monotonic_time()
-                    await job.send_report()
+                    await job.send_report(skips_unchanged=is_redundant and not is_first)
             interval_seconds, reply_seconds = self._report_seconds, self._reply_seconds
             if await self.changed.wait_until(is_interval_shorter, reply_seconds):
                 continue

@@ -33,6 +33,8 @@ ResultT = TypeVar("ResultT")
 
 _MAX_QUEUED_REQUESTS = 64
 _MAX_HEAD_DOCUMENT_COUNT = 4
+_MAX_SKIPPED_REPORT_COUNT = 3
+"""A node announces changes that no attempt depends on only in its reply to a report."""
 DEFAULT_HEARTBEAT_SECONDS = 1.0
 """Until a node has stated the job's interval."""
 
@@ -87,6 +89,8 @@ class JobConnection:
         self._move_count = 0
         """How often this job has asked for another node since one of its attempts last ended."""
         self._build_report = build_report
+        self._last_report: Report | None = None
+        self._skipped_report_count = 0
 
     @property
     def heartbeat_seconds(self) -> float:
@@ -118,8 +122,16 @@ class JobConnection:
             self.observer.on_sent(message)
             self.observer.on_transferred(uploaded_bytes=len(data))
 
-    async def send_report(self) -> None:
-        await self.send(self._build_report())
+    async def send_report(self, *, skips_unchanged: bool = False) -> None:
+        report = self._build_report()
+        is_skippable = skips_unchanged and self._skipped_report_count < _MAX_SKIPPED_REPORT_COUNT
+        # Without a status, the report is what subscribes the site to a job that is created later.
+        if is_skippable and self.status is not None and report == self._last_report:
+            self._skipped_report_count += 1
+            return
+        self._last_report = report
+        self._skipped_report_count = 0
+        await self.send(report)
 
     async def send_receipt(self) -> None:
         """Show a single replica the version that it has lost."""
