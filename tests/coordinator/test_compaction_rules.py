@@ -40,7 +40,7 @@ def create_services(store, manifests):
     config = SimpleNamespace(name="a", replicas=replicas)
     peers = mock.Mock(config=config, majority_size=2, list_replicas=lambda: replicas)
     peers.client.request = mock.AsyncMock()
-    state = SimpleNamespace(job="default", head_manifest=manifests[-1])
+    state = SimpleNamespace(job="default", head_manifest=manifests[-1], archived_groups=())
     return SimpleNamespace(
         config=config,
         job_directory=store.directory.parent,

@@ -203,6 +203,12 @@ def print_restart_steps(name: str, report: "RestoreReport") -> None:
             f"A disk among them that has a later version loses it when it rejoins."
         )
         print_notes([note])
+    if report.archived_versions:
+        note = (
+            f"The archive holds {_format_job_versions(report.archived_versions)}. "
+            "Keep the buckets, and give every replica its archive.json."
+        )
+        print_notes([note])
     if report.incomplete_versions:
         note = (
             f"This disk lacks files of {_format_job_versions(report.incomplete_versions)}. "

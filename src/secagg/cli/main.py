@@ -12,6 +12,7 @@ from typing import Annotated
 import typer
 
 from secagg.cli import (
+    archive,
     authority,
     control,
     dashboard,
@@ -61,6 +62,7 @@ sites.app.add_typer(site_state.app, name="state")
 app.add_typer(sites.app, name="site")
 app.add_typer(jobs.app, name="job")
 app.add_typer(tasks.app, name="task")
+app.add_typer(archive.app, name="archive")
 app.add_typer(models.app, name="model")
 app.add_typer(control.settings_app, name="settings")
 app.add_typer(trainer_config.app, name="config")

@@ -204,12 +204,21 @@ def copy_files(
     directory: NodePath,
 ) -> None:
     """Copy the verified files of SOURCE that this replica lacks. The replica may be running."""
-    from secagg.administration.backups.blob_copy import copy_missing_blobs
+    import asyncio
+
+    from secagg.administration.backups.blob_copy import supply_replica
     from secagg.administration.directories import require_node_directory
 
     with show_progress("Copying") as report_progress:
-        report = copy_missing_blobs(source, require_node_directory(directory), report_progress)
+        report = asyncio.run(
+            supply_replica(source, require_node_directory(directory), report_progress)
+        )
     print_line(f"Copied {report.copied_count} file(s).")
+    if report.archived_count:
+        print_line(
+            f"Checked {report.archived_count} file(s) of archived versions in the buckets instead, "
+            f"and wrote {report.written_object_count} object(s)."
+        )
     if report.corrupt_paths:
         raise ProtocolError(
             f"{len(report.corrupt_paths)} corrupt file(s) were not copied, such as "

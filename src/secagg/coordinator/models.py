@@ -5,8 +5,10 @@ import contextlib
 import math
 
 from secagg.concurrency import get_monotonic_time
+from secagg.coordinator.archive.reader import ArchiveReader
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
+from secagg.protocol.archive import is_version_archived
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobReader, BlobStore
@@ -27,6 +29,7 @@ class ModelReader:
     def __init__(self, services: NodeServices) -> None:
         self._blobs, self._catalog = services.blobs, services.catalog
         self._follower, self._replica_count = services.follower, len(services.config.replicas)
+        self.archive = ArchiveReader(services)
         self._cache = BlobStore(services.job_directory / "rebuilt")
         """Rebuilt models that clients are downloading, all under attempt 0."""
         self._in_memory_models: dict[BlobRef, memoryview] = {}
@@ -39,8 +42,14 @@ class ModelReader:
         head_version = state.head_manifest.version if state else manifest.version
         return is_kept_whole(manifest, head_version, self._replica_count)
 
+    def is_archived(self, manifest: Manifest) -> bool:
+        state = self._follower.state
+        return state is not None and is_version_archived(state.archived_groups, manifest.version)
+
     async def load_model(self, manifest: Manifest) -> memoryview:
         """Return a verified copy. Missing and corrupt files are fetched from peers."""
+        if manifest.version and self.is_archived(manifest):
+            return await self.archive.load_model(manifest)
         steps: list[Manifest] = []
         item = manifest
         while (data := await self._read_whole_model(item)) is None:
@@ -94,6 +103,8 @@ class ModelReader:
     async def open_model(self, manifest: Manifest) -> BlobReader | memoryview:
         """Raise BUSY during a rebuild. Clients can start only one at a time on a node."""
         blob = manifest.model
+        if manifest.version and self.is_archived(manifest):
+            return await self.archive.open_part(manifest, blob)
         if self.is_kept_whole(manifest):
             with contextlib.suppress(UnavailableError):
                 return await self._blobs.open_blob(blob)

@@ -22,6 +22,7 @@ from secagg.identity.tls import (
 )
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.rounds.view import RunView
+from secagg.storage.archive.buckets import BucketLoader
 from secagg.storage.blobs import BlobStore
 from secagg.storage.ledger.entry import EntryId
 from secagg.transport.client import HttpClient
@@ -65,6 +66,7 @@ class ProcessServices:
             BlobStore(directory.blob_directory), self.peers, should_hold_model=not is_worker
         )
         """The rosters, the renewals and the blobs of the default job."""
+        self.bucket_loader = BucketLoader(directory)
         self.credentials = CredentialCache(directory, self.links, self.blobs, is_worker=is_worker)
         self._jobs: dict[str, NodeServices] = {}
         self.default_job = self.get_job(DEFAULT_JOB)

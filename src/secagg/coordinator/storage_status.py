@@ -8,8 +8,16 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
+from secagg.coordinator.archive.problems import list_archive_problems
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
+from secagg.protocol.archive import (
+    DAY_SECONDS,
+    GROUP_SIZE,
+    ArchiveMode,
+    ArchiveStatus,
+    count_archived_versions,
+)
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.settings import Settings
@@ -56,6 +64,10 @@ def estimate_seconds_until_full(
         and settings.max_versions - head_version <= version_capacity
     ):
         return None
+    return version_capacity * estimate_version_interval(recent, settings)
+
+
+def estimate_version_interval(recent: Sequence[Manifest], settings: Settings) -> float:
     intervals = [
         second.published_at - first.published_at
         for first, second in itertools.pairwise(recent)
@@ -64,7 +76,23 @@ def estimate_seconds_until_full(
     is_measured = settings.back_to_back and intervals
     # The median ignores a pause or an outage.
     interval_seconds = statistics.median(intervals) if is_measured else settings.round_seconds
-    return version_capacity * max(interval_seconds, 0.0)
+    return max(interval_seconds, 0.0)
+
+
+def is_growth_bounded(
+    archive: ArchiveStatus | None, head_version: int, interval_seconds: float, version_capacity: int
+) -> bool:
+    """Whether a working archive ends the job's growth within `version_capacity` more versions."""
+    if archive is None or archive.policy.mode is not ArchiveMode.MOVE:
+        return False
+    if archive.access_errors or archive.is_behind or interval_seconds <= 0:
+        return False
+    kept_count = max(
+        archive.policy.keep_days * DAY_SECONDS / interval_seconds, RECENT_VERSION_COUNT
+    )
+    moved_count = count_archived_versions(archive.archived_groups) + archive.pending_version_count
+    growth = kept_count + GROUP_SIZE - (head_version + 1 - moved_count)
+    return version_capacity >= max(growth, GROUP_SIZE)
 
 
 async def _fetch_repair_status(services: NodeServices) -> RepairStatus:
@@ -90,6 +118,7 @@ async def build_storage_status(services: NodeServices) -> StorageStatus:
         problems += (
             replace(problem, cause=f"in job {job}, {problem.cause}")
             for problem in list_storage_problems(name, replace(other, seconds_until_full=None))
+            if problem.code is not ProblemCode.ARCHIVE_UNAVAILABLE or not status.has_archive_error
         )
     return replace(status, problems=tuple(problems))
 
@@ -115,11 +144,16 @@ async def _measure_job(services: NodeServices) -> StorageStatus:
     replica_count = len(services.config.replicas)
     capacity = estimate_version_capacity(recent, replica_count, usage.free)
     seconds = estimate_seconds_until_full(recent, state.settings, capacity)
+    repair = await _fetch_repair_status(services)
+    interval_seconds = estimate_version_interval(recent, state.settings)
+    share = capacity // len(state.job_names)
+    if is_growth_bounded(repair.archive, head_version, interval_seconds, share):
+        seconds = None
     return StorageStatus(
         free_bytes=usage.free,
         bytes_per_version=estimate_version_bytes(recent, replica_count),
         seconds_until_full=None if state.is_archived else seconds,
-        repair=await _fetch_repair_status(services),
+        repair=repair,
         job_names=state.job_names,
     )
 
@@ -149,6 +183,8 @@ def list_storage_problems(name: str, storage: StorageStatus) -> Iterator[Problem
             cause = f"{name} cannot read the records of its versions: {repair.record_error}"
             remedy = "start the other replicas; if there are none, update a backup and restore it"
         yield Problem(ProblemCode.REPAIR_PENDING, cause, remedy, nodes=(name,))
+    if repair.archive:
+        yield from list_archive_problems(name, repair.archive)
     if seconds is not None and seconds < DISK_WARNING_SECONDS:
         yield Problem(
             ProblemCode.DISK_FILLING,

@@ -2,6 +2,7 @@
 
 from enum import StrEnum
 
+from secagg.protocol.archive import ArchiveMode, KeepDays, ScrubDays
 from secagg.protocol.jobs import DEFAULT_JOB, JobName
 from secagg.protocol.rounds.waivers import Waiver
 from secagg.protocol.settings import Settings
@@ -158,6 +159,14 @@ class ChangeTag(Command, frozen=True):
     """None deletes the tag."""
 
 
+class ChangeArchive(Command, frozen=True):
+    """Sets the `ArchivePolicy` of all jobs. None keeps the previous value."""
+
+    mode: ArchiveMode
+    keep_days: KeepDays | None = None
+    scrub_days: ScrubDays | None = None
+
+
 class ChangeCredentials(Command, frozen=True):
     """Adds revocations, and replaces the renewed certificates that nodes deliver."""
 
@@ -168,6 +177,7 @@ class ChangeCredentials(Command, frozen=True):
 OperatorCommand = (
     CreateJob
     | ArchiveJob
+    | ChangeArchive
     | ChangeSettings
     | ChangeMembership
     | ChangeCredentials

@@ -1,5 +1,6 @@
 """The answer to `GET /v1/storage`: one replica's report on its copy of the history."""
 
+from secagg.protocol.archive import ArchiveStatus
 from secagg.protocol.verdict import Problem
 from secagg.protocol.wire import Document
 
@@ -17,6 +18,8 @@ class RepairStatus(Document, frozen=True):
     """Why its own disk did not store one of those files."""
     record_error: str | None = None
     """Why it cannot list the versions that it has yet to check."""
+    archive: ArchiveStatus | None = None
+    """None unless an archive was ever started. The other fields ignore the files in it."""
 
 
 class StorageStatus(Document, frozen=True, kw_only=True):
@@ -28,3 +31,7 @@ class StorageStatus(Document, frozen=True, kw_only=True):
     problems: tuple[Problem, ...] = ()
     job_names: tuple[str, ...] = ()
     """All jobs of the federation. The other fields describe the one that was requested."""
+
+    @property
+    def has_archive_error(self) -> bool:
+        return bool(self.repair.archive and self.repair.archive.access_errors)

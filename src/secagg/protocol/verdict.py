@@ -46,6 +46,9 @@ class ProblemCode(StrEnum):
     VERSIONS_MISSING = "versions_missing"
     REPAIR_PENDING = "repair_pending"
     STORAGE_UNKNOWN = "storage_unknown"
+    ARCHIVE_UNAVAILABLE = "archive_unavailable"
+    ARCHIVE_DAMAGED = "archive_damaged"
+    ARCHIVE_BEHIND = "archive_behind"
     CERTIFICATE_EXPIRING = "certificate_expiring"
     AUTHORITY_UNSYNCHRONIZED = "authority_unsynchronized"
 

@@ -1,8 +1,17 @@
 """Supplies a replica, running or stopped, with files from a backup or from another disk."""
 
+import functools
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from secagg.administration.backups.archived_files import (
+    collect_released_blobs,
+    complete_buckets,
+    list_archived_manifests,
+    open_buckets,
+    uses_archive,
+)
 from secagg.administration.backups.directory import Backup
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.cluster.data_replacement import (
@@ -13,13 +22,18 @@ from secagg.cluster.data_replacement import (
 )
 from secagg.configuration import NodeDirectory, get_job_directory, list_stored_jobs
 from secagg.errors import ConfigurationError
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.wire import BlobRef
 from secagg.storage.abandoned import list_version_digests
+from secagg.storage.archive.buckets import BucketLoader
+from secagg.storage.archive.groups import map_blob_versions
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import create_directory
 from secagg.storage.history import read_intact_blob
 from secagg.storage.ledger.chain import select_head, trace_chain
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
+from secagg.storage.ledger.index import RecordIndex, read_records
+from secagg.storage.ledger.job_states import read_job_states
 from secagg.storage.parity import correct_blob
 
 
@@ -28,6 +42,9 @@ class CopyReport:
     copied_count: int = 0
     corrupt_paths: list[Path] = field(default_factory=list)
     """The source's files that the replica lacks, and that were not copied."""
+    archived_count: int = 0
+    """The source's files that belong in the buckets, and were read back from them."""
+    written_object_count: int = 0
 
 
 def find_data_directory(path: Path) -> Path:
@@ -40,10 +57,62 @@ def find_data_directory(path: Path) -> Path:
     )
 
 
-def copy_missing_blobs(
+async def supply_replica(
     source_path: Path, node: NodeDirectory, report_progress: ProgressCallback = ignore_progress
 ) -> CopyReport:
-    """Write only verified bytes, atomically, and never over an intact file."""
+    """Like `copy_missing_blobs`, but the files of archived versions repair the buckets."""
+    require_service_user(node)
+    archived = _read_archived_manifests(node)
+    report = copy_missing_blobs(source_path, node, report_progress, archived)
+    for job, manifests in archived.items():
+        source = BlobStore(get_job_directory(find_data_directory(source_path), job) / "blobs")
+        if not (blobs := [blob for blob in map_blob_versions(manifests) if source.get_inode(blob)]):
+            continue
+        buckets = await open_buckets(
+            node,
+            "The files of archived versions were not copied, and all others were. Correct that, "
+            "or run `secagg archive recall` and repeat this command to copy them to this disk",
+        )
+        read_blob = functools.partial(_read_or_correct_blob, source)
+        written_count, lost_blobs = await complete_buckets(buckets, job, blobs, read_blob)
+        report.archived_count += len(blobs)
+        report.written_object_count += written_count
+        report.corrupt_paths += (source.get_path(blob.attempt, blob.digest) for blob in lost_blobs)
+    return report
+
+
+def _read_archived_manifests(node: NodeDirectory) -> dict[str, list[Manifest]]:
+    """Return the versions that `node` keeps in the buckets, by job."""
+    ledger = open_node_ledger(node)
+    while BucketLoader(node).has_config() and (
+        header := select_head((headers := ledger.read_headers()).values())
+    ):
+        if (head := ledger.read_entry(header.id)) is None:
+            continue  # The running replica has just deleted it, because it has a later one.
+        chain = trace_chain(header, headers).headers
+        records = dict(read_records(RecordIndex(chain).list_locations(), ledger.read_entry))
+        return {
+            job: list_archived_manifests(records, job, state.archived_groups)
+            for job, state in read_job_states(head, chain, ledger.read_entry).items()
+            if uses_archive(node, state)
+        }
+    return {}
+
+
+def _read_or_correct_blob(store: BlobStore, blob: BlobRef) -> bytes | None:
+    return read_intact_blob(store, blob) or correct_blob(store, blob)
+
+
+def copy_missing_blobs(
+    source_path: Path,
+    node: NodeDirectory,
+    report_progress: ProgressCallback = ignore_progress,
+    archived_manifests: Mapping[str, Sequence[Manifest]] | None = None,
+) -> CopyReport:
+    """Write only verified bytes, atomically, and never over an intact file.
+
+    The models and deltas of `archived_manifests`, which are by job, are not copied.
+    """
     require_service_user(node)
     if has_committed_replacement(node):  # A new `data/blobs` would block its last rename.
         with lock_node_directory(node):
@@ -55,7 +124,9 @@ def copy_missing_blobs(
         create_directory(node.get_job_directory(job))
         source = BlobStore(get_job_directory(source_directory, job) / "blobs")
         target = BlobStore(node.get_job_directory(job) / "blobs")
-        _copy_store(source, target, is_backup, report, report_progress)
+        released = collect_released_blobs((archived_manifests or {}).get(job, ()))
+        skipped = {BlobRef(blob.attempt, blob.digest, 0) for blob in released}
+        _copy_store(source, target, skipped, is_backup, report, report_progress)
     report.copied_count += _copy_missing_entries(source_directory / "ledger", node)
     return report
 
@@ -63,6 +134,7 @@ def copy_missing_blobs(
 def _copy_store(
     source: BlobStore,
     target: BlobStore,
+    skipped_blobs: set[BlobRef],
     is_backup: bool,
     report: CopyReport,
     report_progress: ProgressCallback,
@@ -73,9 +145,10 @@ def _copy_store(
         if attempt and not is_backup:  # The target would keep masked sums and shares for ever.
             digests.intersection_update(list_version_digests(source, attempt))
         blobs += (BlobRef(attempt, digest, 0) for digest in sorted(digests))
+    blobs = [blob for blob in blobs if blob not in skipped_blobs]
     for count, blob in enumerate(blobs, 1):
         if target.verify_on_disk(blob.attempt, blob.digest) is None:
-            if data := read_intact_blob(source, blob) or correct_blob(source, blob):
+            if data := _read_or_correct_blob(source, blob):
                 target.write_known_blob(blob, data)
                 report.copied_count += 1
             else:

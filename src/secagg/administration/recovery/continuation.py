@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from secagg.administration.backups.archived_files import recall_blobs
 from secagg.administration.backups.version_selection import (
     NO_VERSION,
     RequestedVersions,
@@ -27,6 +28,7 @@ from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.identity.revocations import load_revocations, read_unsent_revocations
 from secagg.identity.tls import create_peer_client_context
 from secagg.protocol import wire
+from secagg.protocol.archive import is_version_archived
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix, get_job_key, get_job_path
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Endpoint
@@ -35,6 +37,7 @@ from secagg.protocol.rounds.state import (
     FederationState,
     get_version_key,
 )
+from secagg.storage.archive.groups import select_movable_groups
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import create_directory
 from secagg.storage.history import read_intact_blob, read_model
@@ -134,17 +137,34 @@ async def _prepare_job(
     create_directory(node.get_job_directory(job))
     blobs, state = open_job_blobs(node, job), source.states[job].adopt_federation(federation)
     deleted_keys: list[str] = []
+    archived_groups = select_movable_groups(state.archived_groups, version)
+    # These versions become recent again, so they leave the archive.
+    recalled = [
+        manifest
+        for manifest in (item.manifest for item in items[: version + 1])
+        if is_version_archived(state.archived_groups, manifest.version)
+        and not is_version_archived(archived_groups, manifest.version)
+    ]
+    archive_failure = await recall_blobs(node, job, blobs, recalled)
     if version < head_version:
         certificates = [item.manifest.evidence for item in items[version:][:2]]
         await _fetch_blobs(node, survey, job, certificates)
         state, deleted_keys = discard_later_versions(
             state, source.records, items, version, lambda blob: read_intact_blob(blobs, blob)
         )
+    state = replace(state, archived_groups=archived_groups)
     head = items[version].manifest
     base = state.signed_base.model if state.signed_base else None
     frozen_blobs = {head.frozen, head.apply_base(state.signed_base).frozen}
     await _fetch_blobs(node, survey, job, [base, head.model, head.evidence, *frozen_blobs])
-    _prepare_head(node, [item.manifest for item in items[: version + 1]], state)
+    manifests = [item.manifest for item in items[: version + 1]]
+    if archive_failure and read_model(blobs, manifests) is None:
+        raise ConfigurationError(
+            f"version {version}{format_job_suffix(job)} is archived, and nothing was changed, "
+            f"because the archive cannot supply it: {archive_failure}. Correct that, or offer a "
+            "backup with --from"
+        )
+    _prepare_head(node, manifests, state)
     return JobContinuation(state, items[: version + 1], deleted_keys)
 
 

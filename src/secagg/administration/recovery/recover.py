@@ -9,14 +9,20 @@ import contextlib
 import secrets
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from secagg.administration.backups.archived_files import (
+    collect_released_blobs,
+    list_archived_manifests,
+    uses_archive,
+)
 from secagg.administration.backups.blob_copy import copy_missing_blobs
 from secagg.administration.backups.version_selection import (
     RequestedVersions,
+    select_versions,
 )
 from secagg.administration.provisioning.launcher import validate_node
 from secagg.administration.queries.client import EncodedManifest
@@ -54,12 +60,15 @@ from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol import wire
+from secagg.protocol.archive import GroupRanges, is_version_archived, list_archived_versions
 from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.rounds.state import (
     get_version_key,
 )
 from secagg.protocol.rounds.upgrade import upgrade_state
+from secagg.storage.archive.groups import select_movable_groups
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob
 from secagg.storage.ledger.chain import trace_chain
@@ -78,6 +87,8 @@ class RestoreReport:
     incomplete_versions: Mapping[str, Sequence[int]]
     """By job, the versions of which the replica lacks a file."""
     backup_damage: Sequence[str] = ()
+    archived_versions: Mapping[str, Sequence[int]] = field(default_factory=dict)
+    """By job, the versions that need the buckets."""
 
     @property
     def head(self) -> EncodedManifest:
@@ -130,9 +141,10 @@ async def recover_from_disk(
             choice = await choose_history(node, pool, survey, summaries, file_ids)
             source, losses = choice.history, choice.losses
             other_summaries = [*survey.peer_summaries.values(), *summaries.values()]
+            archived = _list_archived_manifests(node, source, version) if source_paths else {}
             for path in source_paths:
                 with contextlib.suppress(ConfigurationError):  # It may hold only entries.
-                    copy_missing_blobs(path, node)
+                    copy_missing_blobs(path, node, archived_manifests=archived)
             continuation = await prepare_continuation(node, choice, version, survey)
             discards = [
                 DiscardVersions(kept_version, source.versions.get(job), accepts_disclosure, job)
@@ -169,6 +181,21 @@ async def install_chain(
     continuation = await prepare_continuation(node, Choice(source, [], ()), version, survey)
     summaries = [LedgerSummary(headers=(source.head.header,)), *survey.peer_summaries.values()]
     return await _commit_recovery(node, source, continuation, survey, summaries, discards)
+
+
+def _list_archived_manifests(
+    node: NodeDirectory, source: SourceHistory, requested: RequestedVersions
+) -> dict[str, list[Manifest]]:
+    """Return the versions that stay in the buckets after the recovery, by job."""
+    head_versions = dict.fromkeys(source.federation.job_names, 0) | source.versions
+    versions = select_versions(requested, head_versions, node.data_directory)
+    return {
+        job: list_archived_manifests(
+            source.records, job, select_movable_groups(state.archived_groups, versions[job])
+        )
+        for job, state in source.states.items()
+        if uses_archive(node, state.adopt_federation(source.federation))
+    }
 
 
 def _check_federation(
@@ -233,11 +260,20 @@ def _create_content(
     )
 
 
-def _list_incomplete_versions(blobs: BlobStore, items: Sequence[EncodedManifest]) -> list[int]:
+def _list_incomplete_versions(
+    blobs: BlobStore, items: Sequence[EncodedManifest], archived_groups: GroupRanges
+) -> list[int]:
+    manifests = [item.manifest for item in items]
+    released = collect_released_blobs(
+        item for item in manifests if is_version_archived(archived_groups, item.version)
+    )
     return [
         manifest.version
-        for manifest in (item.manifest for item in items)
-        if not all(map(blobs.has_blob, list_stored_blobs(manifest, is_whole=is_snapshot(manifest))))
+        for manifest in manifests
+        if not all(
+            blob in released or blobs.has_blob(blob)
+            for blob in list_stored_blobs(manifest, is_whole=is_snapshot(manifest))
+        )
     ]
 
 
@@ -268,6 +304,15 @@ async def _commit_recovery(
         {
             job: versions
             for job, item in continuation.jobs.items()
-            if (versions := _list_incomplete_versions(open_job_blobs(node, job), item.items))
+            if (
+                versions := _list_incomplete_versions(
+                    open_job_blobs(node, job), item.items, item.state.archived_groups
+                )
+            )
+        },
+        archived_versions={
+            job: list_archived_versions(item.state.archived_groups)
+            for job, item in continuation.jobs.items()
+            if item.state.archived_groups
         },
     )

@@ -14,6 +14,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from secagg.administration.authority.renewals import select_latest_renewals
+from secagg.administration.backups.archived_files import (
+    collect_released_blobs,
+    confirm_archived_groups,
+)
 from secagg.administration.backups.blob_copy import find_data_directory
 from secagg.administration.backups.chain_copy import AUDIT_PREFIX
 from secagg.administration.backups.directory import Backup, BackupIndex
@@ -48,6 +52,7 @@ from secagg.cluster.migration.single_replica import migrate_stopped_replica
 from secagg.configuration import Genesis, NodeDirectory, get_job_directory
 from secagg.errors import ConfigurationError
 from secagg.protocol import wire
+from secagg.protocol.archive import GroupRanges, list_archived_versions
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import ClusterState, get_roster_key
@@ -132,9 +137,20 @@ async def restore_backup(
                 next(filter(None, rosters), genesis.signed_roster),
             )
         confirm_plan(RestorePlan(damage := list_damage(verified_jobs), later_data))
+        archived_groups = {
+            job: await _confirm_archive(backup.select_job(job), verified, versions[job], node)
+            for job, verified in verified_jobs.items()
+        }
         for job, verified in verified_jobs.items():
-            _copy_blobs(backup.select_job(job), verified, versions[job], node, report_progress)
-        entries = _create_entries(index, verified_jobs, node, genesis)
+            _copy_blobs(
+                backup.select_job(job),
+                verified,
+                versions[job],
+                archived_groups[job],
+                node,
+                report_progress,
+            )
+        entries = _create_entries(index, verified_jobs, archived_groups, node, genesis)
         report = await install_chain(node, entries, survey, versions, discards)
     return replace_fields(report, backup_damage=damage)
 
@@ -214,10 +230,21 @@ def _describe_released_store(node: NodeDirectory, index: BackupIndex) -> str | N
     )
 
 
+async def _confirm_archive(
+    backup: Backup, verified: VerifiedBackup, version: int, node: NodeDirectory
+) -> GroupRanges:
+    """Return the groups that the buckets hold, and that the restore therefore does not copy."""
+    if (state := verified.history.states.get(backup.job)) is None:
+        return ()
+    manifests = [item.manifest for item in verified.history.manifests[: version + 1]]
+    return await confirm_archived_groups(node, state, manifests, backup.read_blob)
+
+
 def _copy_blobs(
     backup: Backup,
     verified: VerifiedBackup,
     version: int,
+    archived_groups: GroupRanges,
     node: NodeDirectory,
     report_progress: ProgressCallback,
 ) -> None:
@@ -226,7 +253,14 @@ def _copy_blobs(
     node.data_directory.mkdir(mode=0o700, exist_ok=True)
     create_directory(node.get_job_directory(backup.job))
     model = items[version].manifest.model
-    blobs = [blob for blob in verified.blobs if read_intact_blob(store, blob) is None]
+    released = collect_released_blobs(
+        items[number].manifest for number in list_archived_versions(archived_groups)
+    )
+    blobs = [
+        blob
+        for blob in verified.blobs
+        if blob not in released and read_intact_blob(store, blob) is None
+    ]
     required_bytes = sum(blob.size for blob in (*blobs, model))
     if (free_bytes := shutil.disk_usage(node.data_directory).free) < required_bytes:
         raise ConfigurationError(
@@ -263,6 +297,7 @@ def _create_job_state(
 def _create_entries(
     index: BackupIndex,
     verified_jobs: Mapping[str, VerifiedBackup],
+    archived_groups: Mapping[str, GroupRanges],
     node: NodeDirectory,
     genesis: Genesis,
 ) -> list[Entry]:
@@ -274,7 +309,10 @@ def _create_entries(
     history, store = verified.history, BlobStore(node.blob_directory)
     head = history.head or Entry(generation=0, offset=1)
     states = {
-        job: _create_job_state(index.job_indexes[job], item, genesis, job)
+        job: replace(
+            _create_job_state(index.job_indexes[job], item, genesis, job),
+            archived_groups=archived_groups[job],
+        )
         for job, item in verified_jobs.items()
     }
     state = states.pop(DEFAULT_JOB)

@@ -122,6 +122,9 @@ class ModelCompactor:
             progress.last_version, progress.last_model = version, manifest.model
             if not is_snapshot(manifest):
                 progress.unchecked_versions.add(version)
+        if self._models.is_archived(manifest):  # Its delta was checked before it moved.
+            progress.unchecked_versions.discard(version)
+            return
         if version in progress.unchecked_versions:
             await self._check_delta(manifest)
             progress.unchecked_versions.remove(version)

@@ -7,6 +7,8 @@ from typing import Any
 from aiohttp import web
 
 from secagg.concurrency import retry_until_available, run_until_first_returns
+from secagg.coordinator.archive.archiver import Archiver
+from secagg.coordinator.archive.transfers import ArchiveAccess
 from secagg.coordinator.core.metrics import CoreMetrics
 from secagg.coordinator.core.pruning import BlobPruner
 from secagg.coordinator.core.records import RecordServer
@@ -59,9 +61,15 @@ async def _prepare_replica(
     ledger = LedgerReplica(open_node_ledger(services.directory), services.peers, services.start_id)
     await retry_until_available(ledger.load_directory, 1.0)  # It repeats after a disk error.
 
+    archive_access = ArchiveAccess(services.bucket_loader)
+
+    @functools.cache
+    def get_archiver(job: str) -> Archiver:
+        return Archiver(services.get_job(job), archive_access, ledger)
+
     @functools.cache
     def get_repairer(job: str) -> BlobRepairer:
-        return BlobRepairer(services.get_job(job), ledger.damaged_ids)
+        return BlobRepairer(services.get_job(job), ledger.damaged_ids, get_archiver(job))
 
     leadership = Leadership(services, store, ledger)
     routes = [
@@ -76,4 +84,5 @@ async def _prepare_replica(
     ]
     if not services.is_read_only:
         loops += [ledger.run(), LedgerScrubber(ledger, services.peers).run()]
+        loops.append(services.run_for_each_job(lambda job: get_archiver(job.job).run()))
     return routes, loops

@@ -18,6 +18,7 @@ from secagg.coordinator.gauges import MetricList, create_gauge, create_labelled_
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.storage_status import build_storage_status
 from secagg.errors import SecaggError
+from secagg.protocol.archive import count_archived_versions
 from secagg.protocol.operations import AbortReason, AttemptRecord, ClusterStatus, Exclusion
 from secagg.protocol.rounds.state import ClusterState, Phase
 from secagg.protocol.verdict import (
@@ -200,6 +201,10 @@ def _list_job_gauges(states: Mapping[str, ClusterState]) -> Iterator[Metric]:
         get_value = attrgetter(attribute)
         values = {job: get_value(state) for job, state in states.items() if not state.is_archived}
         yield create_labelled_gauge(f"job_{name}", description, "job_name", values)
+    counts = {job: count_archived_versions(state.archived_groups) for job, state in states.items()}
+    yield create_labelled_gauge(
+        "job_archived_versions", "Versions that are in the buckets.", "job_name", counts
+    )
 
 
 def _list_status_gauges(status: ClusterStatus | None) -> Iterator[Metric]:

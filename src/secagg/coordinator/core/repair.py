@@ -10,6 +10,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from secagg.concurrency import get_monotonic_time, repeat_forever, run_until_first_raises
+from secagg.coordinator.archive.archiver import Archiver
 from secagg.coordinator.core.compaction import ModelCompactor
 from secagg.coordinator.core.file_presence import PresenceScanner
 from secagg.coordinator.core.scrub import BlobScrubber
@@ -22,6 +23,7 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.rounds.view import list_share_tables
 from secagg.protocol.storage_status import RepairStatus
 from secagg.protocol.wire import BlobRef
+from secagg.storage.archive.groups import list_archived_blobs, list_released_blobs
 from secagg.storage.history import RECENT_VERSION_COUNT, list_stored_blobs
 from secagg.storage.ledger.entry import EntryId
 
@@ -77,9 +79,15 @@ async def prefetch_share_tables(services: NodeServices) -> NoReturn:
 class BlobRepairer:
     """Keeps a replica's files in the form that `storage.history` describes."""
 
-    def __init__(self, services: NodeServices, damaged_entry_ids: Collection[EntryId] = ()) -> None:
+    def __init__(
+        self,
+        services: NodeServices,
+        damaged_entry_ids: Collection[EntryId] = (),
+        archiver: Archiver | None = None,
+    ) -> None:
         """The ledger keeps `damaged_entry_ids` current. The status reports them as missing."""
         self._damaged_entry_ids = damaged_entry_ids
+        self._archiver = archiver
         self._services, self._follower = services, services.follower
         self._local = services.blobs.local
         self._models = ModelReader(services)
@@ -177,6 +185,8 @@ class BlobRepairer:
                 for blob in self._list_blobs(manifest):
                     if (blob.attempt, blob.digest) == (attempt, digest):
                         await self._scrub_blob(blob, manifest)
+                if self._archiver and self._models.is_archived(manifest):
+                    self._archiver.request_check(manifest)
             await asyncio.to_thread(self._local.delete_repair_request, attempt, digest)
 
     def get_repair_status(self) -> RepairStatus:
@@ -196,6 +206,7 @@ class BlobRepairer:
             ),
             record_error=self._record_error,
             write_error=next(filter(None, self._failed_blobs.values()), None),
+            archive=self._archiver.get_status() if self._archiver else None,
         )
 
     async def send_status(self, request: web.Request) -> web.Response:
@@ -236,6 +247,9 @@ class BlobRepairer:
         return blobs if manifest.version else blobs + self._stored_state_blobs
 
     def _list_blobs(self, manifest: Manifest) -> list[BlobRef]:
+        if self._models.is_archived(manifest):
+            released_blobs = list_released_blobs(manifest)
+            return [blob for blob in manifest.blobs if blob not in released_blobs]
         return list_stored_blobs(manifest, is_whole=self._compactor.is_kept_whole(manifest))
 
     async def _repair_versions(self, manifests: list[Manifest]) -> None:
@@ -244,6 +258,12 @@ class BlobRepairer:
             [blob for manifest in manifests for blob in self._list_blobs(manifest)]
         )
         for manifest in manifests:
+            if self._models.is_archived(manifest):  # It may have moved during the fetch.
+                for blob in list_released_blobs(manifest):
+                    missing.discard(blob)
+                    self._failed_blobs.pop(blob, None)
+            elif self._archiver and not missing.isdisjoint(list_archived_blobs(manifest)):
+                self._archiver.request_check(manifest)
             if manifest.model in missing and await self._rebuild_model(manifest):
                 missing.remove(manifest.model)
                 self._failed_blobs.pop(manifest.model, None)

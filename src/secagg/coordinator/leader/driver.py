@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import NamedTuple, NoReturn
 
 from secagg.concurrency import get_aligned_delay, retry_until_available, wait_for_event
+from secagg.coordinator.archive.votes import count_votes
 from secagg.coordinator.leader.base_change import prepare_base
 from secagg.coordinator.leader.failing_organizations import FailingOrganizations
 from secagg.coordinator.leader.job_creation import prepare_job
@@ -23,6 +24,7 @@ from secagg.coordinator.link_messages import Hints
 from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
+from secagg.protocol.archive import ArchiveVote
 from secagg.protocol.operations import ArchiveJob, ChangeBase, CreateJob, OperatorCommand
 from secagg.protocol.rounds.audit import add_audit_record
 from secagg.protocol.rounds.commands import apply_command, change_base, require_unrevoked_key
@@ -83,6 +85,8 @@ class Driver:
         self._changes: deque[_Submission] = deque()
         self._publication: Publication | None = None
         self._has_stopped = False
+        self._archive_votes: dict[str, ArchiveVote] = {}
+        """The latest of each replica."""
         self.failing_organizations = FailingOrganizations()
 
     async def execute_command(
@@ -133,6 +137,16 @@ class Driver:
         except (CheckpointRejectedError, ConfigurationError) as error:
             # A deposed leader's refusal may be out of date, and must not stop the sender.
             raise UnavailableError(str(error)) from None
+
+    async def receive_archive_vote(self, vote: ArchiveVote) -> None:
+        def propose_change(view: StateView) -> Proposal | None:
+            votes = self._archive_votes.values()
+            return count_votes(view.state, votes, self._services.peers.majority_size)
+
+        if any(replica.name == vote.replica for replica in self._services.config.replicas):
+            self._archive_votes[vote.replica] = vote
+        if propose_change(self.leader.view):
+            await self._submit(propose_change)
 
     async def _submit(self, change: Change, *, is_command: bool = False) -> None:
         if self._has_stopped:

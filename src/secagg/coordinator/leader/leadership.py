@@ -22,6 +22,7 @@ from secagg.concurrency import (
     sleep_aligned,
     wait_until_cancelled,
 )
+from secagg.coordinator.archive.votes import VOTE_PATH
 from secagg.coordinator.http import MAX_COMMAND_BYTES, create_response, parse_integer, read_body
 from secagg.coordinator.job_routes import add_job_paths, parse_job_name
 from secagg.coordinator.job_tasks import run_for_each_job
@@ -41,6 +42,7 @@ from secagg.coordinator.link_messages import LINK_PATH, Hints
 from secagg.coordinator.services import ProcessServices
 from secagg.coordinator.tasks.service import TaskService, list_leader_task_routes
 from secagg.errors import ConfigurationError, UnavailableError
+from secagg.protocol.archive import ArchiveVote
 from secagg.protocol.health import Degradations, Judge, NodeSample
 from secagg.protocol.jobs import DEFAULT_JOB, describe_unknown_job
 from secagg.protocol.operations import AuditPage, AuditRecord, ClusterStatus, OperatorCommand
@@ -89,6 +91,7 @@ class Leadership:
                     web.get("/v1/vote", self.confirm_vote),
                     web.get("/v1/audit", self.send_audit_records),
                     web.post("/v1/commands", self.execute_command),
+                    web.post(VOTE_PATH, self.receive_archive_vote),
                 ]
             ),
         ]
@@ -180,6 +183,11 @@ class Leadership:
         await self._get_driver(parse_job_name(request)).execute_command(
             command, request.query["operator"], request.query["key"]
         )
+        return create_response(None)
+
+    async def receive_archive_vote(self, request: web.Request) -> web.Response:
+        vote = decode(await read_body(request, MAX_COMMAND_BYTES), ArchiveVote)
+        await self._get_driver(parse_job_name(request)).receive_archive_vote(vote)
         return create_response(None)
 
     async def commit_checkpoint(self, request: web.Request) -> web.Response:

@@ -7,6 +7,7 @@ from aiohttp import web
 
 from secagg.cluster.receipts import HeadReceipts, is_single_replica
 from secagg.concurrency import run_until_first_returns
+from secagg.coordinator.archive.reader import ArchiveReader
 from secagg.coordinator.blob_pull import PROGRESS_MARKER, PULL_PATH, STORED_MARKER, Pull
 from secagg.coordinator.http import (
     create_response,
@@ -104,7 +105,11 @@ async def run_worker(services: ProcessServices) -> None:
 
     def list_peer_routes(job: str) -> list[web.RouteDef]:
         job_services = services.get_job(job)
-        return [*list_blob_routes(job_services.blobs), *MirrorRecovery(job_services).list_routes()]
+        return [
+            *list_blob_routes(job_services.blobs),
+            *MirrorRecovery(job_services).list_routes(),
+            *ArchiveReader(job_services).list_peer_routes(),
+        ]
 
     @functools.cache
     def get_queries(job: str) -> QueryHandlers:

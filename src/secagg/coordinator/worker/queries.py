@@ -120,6 +120,9 @@ class QueryHandlers:
     async def send_version_part(self, request: web.Request) -> web.StreamResponse:
         manifest = await self._catalog.get_manifest(parse_integer(request, "version"))
         part = request.match_info["part"]
+        if part != "evidence" and manifest.version and self._models.is_archived(manifest):
+            reader = await self._open_archived_part(request, manifest, part)
+            return await self._send_blob(request, reader, manifest)
         reader = await self._open_part(manifest, part)
         try:
             return await self._send_blob(request, reader, manifest)
@@ -190,6 +193,21 @@ class QueryHandlers:
             if part == "model":
                 return await self._models.open_model(manifest)
             return await self._services.blobs.open_blob(_get_part(manifest, part))
+
+    async def _open_archived_part(
+        self, request: web.Request, manifest: Manifest, part: str
+    ) -> BlobReader | memoryview:
+        """Only a site's agent states its rate, and a bucket must not affect its rounds."""
+        is_agent = "rate" in request.query
+        if is_agent and part == "delta":  # It then downloads a whole model.
+            raise RequestError(ErrorCode.NOT_FOUND, f"version {manifest.version} is archived")
+        blob = manifest.model if part == "model" else _get_part(manifest, part)
+        try:
+            return await self._models.archive.open_part(manifest, blob)
+        except UnavailableError as error:
+            if is_agent:  # It would otherwise leave this node, and interrupt its other transfers.
+                raise RequestError(ErrorCode.BUSY, str(error)) from None
+            raise
 
     async def send_catch_up(self, request: web.Request) -> web.StreamResponse:
         """Without a digest, describe the catch-up; with one, send its delta."""

@@ -13,6 +13,7 @@ from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.operations import (
     ArchiveJob,
     AuditRecord,
+    ChangeArchive,
     ChangeBase,
     ChangeCredentials,
     ChangeMembership,
@@ -82,6 +83,9 @@ def _describe_values(view: StateView, command: OperatorCommand) -> dict[str, obj
             values["tag"] = command.name
             values["version"] = command.target.version if command.target else None
             values["previous_version"] = previous.version if previous else None
+        case ChangeArchive():
+            items = asdict(command).items()
+            values |= {key: item for key, item in items if key != "token" and item is not None}
         case ChangeBase():
             values["base"] = command.signed_base.description
         case ChangeCredentials():

@@ -5,6 +5,7 @@ import dataclasses
 from msgspec.structs import replace
 
 from secagg.errors import ConfigurationError
+from secagg.protocol.archive import ArchivePolicy
 from secagg.protocol.credentials import verify_renewals, verify_revocation
 from secagg.protocol.differencing import require_disclosure_acceptance
 from secagg.protocol.membership import verify_policy, verify_roster
@@ -12,6 +13,7 @@ from secagg.protocol.operations import (
     AbortReason,
     AllowRetry,
     ArchiveJob,
+    ChangeArchive,
     ChangeCredentials,
     ChangeMembership,
     ChangeSettings,
@@ -37,6 +39,7 @@ def apply_command(
     | ChangeCredentials
     | AllowRetry
     | ArchiveJob
+    | ChangeArchive
     | ChangeTag,
 ) -> Proposal:
     match command:
@@ -51,6 +54,8 @@ def apply_command(
             return Proposal(replace(view.state, is_archived=command.is_archived))
         case ChangeTag():
             return Proposal(_change_tag(view.state, command))
+        case ChangeArchive():
+            return Proposal(replace(view.state, archive_policy=_change_archive(view, command)))
         case AllowRetry():
             abort_count = min(view.state.abort_count, 1)  # Ends a backoff, but not the cadence.
             return Proposal(replace(_apply_waiver(view, command), abort_count=abort_count))
@@ -74,6 +79,16 @@ def _change_tag(state: ClusterState, command: ChangeTag) -> ClusterState:
             )
         tags[command.name] = target
     return replace(state, tags=tags, tags_changed_at=state.sequence_number + 1)
+
+
+def _change_archive(view: StateView, command: ChangeArchive) -> ArchivePolicy:
+    policy = view.state.archive_policy or ArchivePolicy(serial=0, mode=command.mode)
+    return ArchivePolicy(
+        serial=policy.serial + 1,
+        mode=command.mode,
+        keep_days=policy.keep_days if command.keep_days is None else command.keep_days,
+        scrub_days=policy.scrub_days if command.scrub_days is None else command.scrub_days,
+    )
 
 
 def _apply_waiver(view: StateView, command: AllowRetry) -> ClusterState:

@@ -41,6 +41,7 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
+from secagg.protocol.archive import ArchivePolicy, GroupRanges
 from secagg.protocol.jobs import DEFAULT_JOB, JobName, get_job_key
 from secagg.protocol.manifest import Certificate, Manifest, Statement
 from secagg.protocol.operations import AttemptRecord, Exclusion
@@ -253,6 +254,8 @@ class FederationState(Document, frozen=True, kw_only=True):
     """The authority's `Incarnation` for `recovery_nonce`, or empty until it has signed one."""
     open_tasks: tuple[OpenTask, ...] = ()
     """The sums and evaluations that have no record yet, oldest first."""
+    archive_policy: ArchivePolicy | None = None
+    """None until an operator first starts the archive."""
 
     @property
     def awaits_incarnation(self) -> bool:
@@ -278,6 +281,8 @@ class ClusterState(FederationState, frozen=True, kw_only=True):
     """Whether an operator has ended the job's training. Unlike a pause, it causes no warning."""
     head: bytes
     """The encoded manifest of the newest version."""
+    archived_groups: GroupRanges = ()
+    """The old versions whose models and deltas the buckets hold instead of the replicas."""
     signed_base: SignedBase | None = None
     """Set by a revert or a replacement, until the next version."""
     signed_policy: bytes

@@ -1,0 +1,108 @@
+"""A replica's `archive.json`, which names the buckets and holds their credentials.
+
+The file is outside the data directory, and no other node, ledger entry or backup gets its content.
+No message of this module repeats a value of the file.
+"""
+
+import json
+import stat
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from yarl import URL
+
+from secagg.configuration import NodeDirectory, read_text_file
+from secagg.errors import ConfigurationError
+
+MIN_DESTINATION_COUNT = 2
+"""Once the replicas have deleted a file, a single destination would hold its only copy."""
+
+_Name = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
+_Prefix = Annotated[str, msgspec.Meta(pattern=r"\A([\w-][\w.-]*(/[\w-][\w.-]*)*)?\Z")]
+_Credential = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]+\Z")]
+
+
+class DestinationConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: _Name
+    """Messages use it instead of the address, because every site can read the status."""
+    endpoint: str
+    bucket: _Name
+    access_key_id: _Credential
+    secret_access_key: _Credential
+    session_token: _Credential | None = None
+    region: _Name = "us-east-1"
+    prefix: _Prefix = ""
+    ca_file: str | None = None
+    """Further root certificates. A relative path starts at the node directory."""
+    proxy: str | None = None
+    allow_http: bool = False
+
+    def __repr__(self) -> str:
+        return f"DestinationConfig(name={self.name!r})"
+
+    @property
+    def origin(self) -> str:
+        return str(URL(self.endpoint).origin())
+
+    @property
+    def url(self) -> str:
+        return f"{self.origin}/{self.bucket}/{self.prefix}"
+
+
+class ArchiveConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    destinations: tuple[DestinationConfig, ...]
+    max_mbps: Annotated[float, msgspec.Meta(ge=0.001)] = 200.0
+    """The mean rate of this replica's background transfers, which share the link with rounds."""
+
+
+def get_config_path(node: NodeDirectory) -> Path:
+    return node.path / "archive.json"
+
+
+def read_archive_config(path: Path) -> ArchiveConfig:
+    try:
+        if path.stat().st_mode & (stat.S_IROTH | stat.S_IWOTH):
+            raise ConfigurationError(f"{path.name} is open to all users; run `chmod 600` on it")
+        config = msgspec.convert(json.loads(read_text_file(path)), ArchiveConfig)
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path.name}: {error.strerror}") from None
+    except (ValueError, msgspec.ValidationError) as error:
+        # A credential without its key would be reported as the name of an unknown field.
+        message = "an object has an unknown field" if "unknown field" in str(error) else error
+        raise ConfigurationError(f"{path.name} is invalid: {message}") from None
+    for index, destination in enumerate(config.destinations):
+        if cause := _describe_invalid_address(destination):
+            raise ConfigurationError(f"{path.name} is invalid: destinations[{index}].{cause}")
+    count = len(config.destinations)
+    if count < MIN_DESTINATION_COUNT:
+        raise ConfigurationError(
+            f"{path.name} has {count} destination(s), expected at least {MIN_DESTINATION_COUNT}"
+        )
+    if len({item.name for item in config.destinations}) < count:
+        raise ConfigurationError(f"{path.name} has two destinations with one name")
+    if len({item.origin for item in config.destinations}) < count:
+        raise ConfigurationError(
+            f"{path.name} has two destinations with one endpoint, expected independent ones"
+        )
+    return config
+
+
+def _parse_http_url(text: str) -> URL | None:
+    try:
+        url = URL(text)
+        is_valid = url.scheme in ("http", "https") and url.host and url.port
+    except (ValueError, IndexError):
+        return None
+    return url if is_valid and url.path == "/" and not url.query_string + url.fragment else None
+
+
+def _describe_invalid_address(destination: DestinationConfig) -> str | None:
+    url = _parse_http_url(destination.endpoint)
+    if url is None or url.user is not None or url.password is not None:
+        return "endpoint must be https://HOST[:PORT], without a path or credentials"
+    if url.scheme == "http" and not destination.allow_http:
+        return "endpoint is not encrypted; use https, or set allow_http to true"
+    if destination.proxy is not None and _parse_http_url(destination.proxy) is None:
+        return "proxy must be an http or https URL without a path"
+    return None
