@@ -12,6 +12,14 @@ groups:
         annotations:
           summary: "Training is stalled: {{ $labels.code }}"
           description: "`secagg status` names the sites or nodes, and the remedy."
+      - alert: SecaggJobStalled
+        expr: max by (job_name) (secagg_job_verdict{job_name!="default"}) == 2
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The job {{ $labels.job_name }} is stalled"
+          description: "`secagg status --job {{ $labels.job_name }}` names the sites, and the remedy."
       - alert: SecaggWarning
         expr: max by (code) (secagg_problem{code!="paused"}) == 1
         for: 30m

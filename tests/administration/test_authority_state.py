@@ -51,6 +51,7 @@ ACCEPTED_VALUES = {
     "max_update_norm": ["1e-30", "1000", "1e30", "unlimited"],
     "evaluate_every": ["1", "10", "never"],
     "evaluation_accepts_disclosure": ["true", "false"],
+    "trainer_version": ["1.10", "2", "V1.0", "true", "é", "any"],
     "worker_count": ["1", "auto"],
 }
 

@@ -12,6 +12,11 @@ from secagg.configuration import MAX_WORKER_COUNT
 from secagg.errors import ConfigurationError
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, ThreatModel
 from secagg.protocol.settings import MAX_METRIC_COUNT, Settings
+from secagg.protocol.trainer_version import (
+    NO_TRAINER_VERSION_WORDS,
+    TRAINER_VERSION_RULE,
+    is_trainer_version,
+)
 from secagg.protocol.vector.precision import MAX_TOLERANCE, MIN_TOLERANCE
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT
 
@@ -34,6 +39,7 @@ POLICY_KEYS = (
     "server_momentum",
     "evaluate_every",
     "evaluation_accepts_disclosure",
+    "trainer_version",
 )
 
 _METRIC_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_./@-]{0,63}")
@@ -84,6 +90,15 @@ def _parse_threat_model(value: Any) -> object:
     return value
 
 
+def _parse_trainer_version(value: Any) -> str | None:
+    """A number is refused, because TOML has already turned 1.10 into 1.1."""
+    if value is None or value in NO_TRAINER_VERSION_WORDS:
+        return None
+    if not is_trainer_version(value):
+        raise ValueError
+    return str(value)
+
+
 _BOOLEAN_RULE = _Rule("true or false", lambda value: _BOOLEANS[str(value).lower()])
 _RULES = {
     "round_seconds": _create_number_rule(float, 8, 86_400),
@@ -110,6 +125,7 @@ _RULES = {
     "server_momentum": _create_number_rule(float, 0, 0.99),
     "evaluate_every": _create_number_rule(int, 1, 10**9, "never"),
     "evaluation_accepts_disclosure": _BOOLEAN_RULE,
+    "trainer_version": _Rule(f"{TRAINER_VERSION_RULE}, or any", _parse_trainer_version, "any"),
     "worker_count": _create_number_rule(int, 1, MAX_WORKER_COUNT, "auto"),
 }
 
@@ -158,7 +174,7 @@ def format_value(key: str, value: object) -> str:
         return ",".join(value)
     if value is None:
         return str(_RULES[key].none_word)
-    return str(value).lower().removesuffix(".0")
+    return value if isinstance(value, str) else str(value).lower().removesuffix(".0")
 
 
 def select_policy_values(values: Mapping[str, Any]) -> dict[str, Any]:

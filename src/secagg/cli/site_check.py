@@ -1,20 +1,26 @@
 """`secagg site check`."""
 
 import contextlib
+from typing import Annotated
+
+import typer
 
 from secagg.administration.progress import ProgressCallback
 from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, Job, SitePath, Timeout
 from secagg.cli.output import print_json, print_line, show_progress
 from secagg.cli.sites import (
+    Available,
     Evaluators,
+    MaxMbps,
     Proxy,
     Tasks,
     TrainerArguments,
     TrainerReference,
+    TrainerVersions,
     import_numpy_without_threads,
 )
 from secagg.errors import ConfigurationError, SecaggError
-from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 
 _STDERR_DESCRIPTOR = 2
 
@@ -29,6 +35,17 @@ def check_site(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
     as_json: AsJson = False,
     job: Job = DEFAULT_JOB,
+    other_jobs: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--with-job",
+            metavar="NAME",
+            help="A further job on this link. Repeatable. Default: those that the site has run.",
+        ),
+    ] = None,
+    trainer_versions: TrainerVersions = None,
+    available: Available = None,
+    max_mbps: MaxMbps = None,
 ) -> None:
     """Test credentials, nodes, link and functions, and estimate whether the deadline is met."""
     if not (trainer or tasks or evaluators):
@@ -36,10 +53,13 @@ def check_site(
     import_numpy_without_threads()
     from secagg.administration.directories import require_site_directory
     from secagg.site.checks.check import Finding, Outcome, SiteCheck
+    from secagg.site.options import SiteOptions
     from secagg.site.processes.agent_loop import run_until_sigterm
     from secagg.site.processes.function_commands import parse_function_options
     from secagg.site.processes.trainer_options import TrainerCommand
 
+    options = SiteOptions.parse(max_mbps, available)
+    options = options.parse_trainer_versions(trainer_versions or (), [job])
     findings: list[Finding] = []
     progress_stack = contextlib.ExitStack()
     progress_callbacks: list[ProgressCallback] = []
@@ -75,6 +95,8 @@ def check_site(
             proxy,
             timeout,
             functions,
+            options,
+            list(map(validate_job_name, other_jobs or ())),
         )
         run_until_sigterm(check.run)
     if as_json:

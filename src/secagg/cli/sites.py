@@ -45,6 +45,21 @@ TrainerReference = Annotated[
     ),
 ]
 Proxy = Annotated[str | None, typer.Option(metavar="URL", help="Default: HTTPS_PROXY.")]
+MaxMbps = Annotated[
+    float | None, typer.Option(metavar="N", help="Limit all traffic, in Mbit/s in each direction.")
+]
+Available = Annotated[
+    list[str] | None,
+    typer.Option(metavar="HH:MM-HH:MM", help="Take part only in this local time. Repeatable."),
+]
+TrainerVersions = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--trainer-version",
+        metavar="[JOB=]VERSION",
+        help="If a job requires one. Repeatable.",
+    ),
+]
 TrainerArguments = Annotated[
     list[str] | None,
     typer.Argument(metavar="[-- ARGUMENT...]", help="The trainer's own command-line arguments."),
@@ -90,6 +105,9 @@ def run_site(
     until_version: Annotated[
         int | None, typer.Option(min=0, help="Exit once every job has this version.")
     ] = None,
+    trainer_versions: TrainerVersions = None,
+    available: Available = None,
+    max_mbps: MaxMbps = None,
     proxy: Proxy = None,
     log_format: LogFormat = None,
     log_level: LogLevel = None,
@@ -106,10 +124,13 @@ def run_site(
     import_numpy_without_threads()
     from secagg.administration.directories import require_site_directory
     from secagg.identity.certificates import create_subject, load_certificate
+    from secagg.site.options import SiteOptions
     from secagg.site.processes.agent_loop import run_with_trainer_children
     from secagg.site.processes.function_commands import parse_function_options
     from secagg.site.processes.trainer_options import TrainerCommand
 
+    options = SiteOptions.parse(max_mbps, available)
+    options = options.parse_trainer_versions(trainer_versions or (), list(references))
     site = require_site_directory(directory)
     configure_logging(site.config.name, log_format=log_format, log_level=log_level)
     if site.certificate_path.exists():
@@ -125,7 +146,7 @@ def run_site(
     commands += parse_function_options(
         tasks or (), evaluators or (), list(references), trainer_arguments or ()
     )
-    run_with_trainer_children(site, commands, proxy, until_version)
+    run_with_trainer_children(site, commands, proxy, until_version, options)
 
 
 @app.command("request")

@@ -104,6 +104,9 @@ def _print_summary(report: "StatusReport") -> None:
             f"sample_size={report.settings['sample_size']}, "
             f"min_survivors={report.settings['min_survivors']}"
         )
+    if report.closed_site_count:
+        names = _format_sites(report.closed_site_ids, report.closed_site_count)
+        print_line(f"Closed:  {report.closed_site_count} of them, by their own windows: {names}")
     if attempt := report.attempt:
         counts = ", ".join(
             f"{count} {state}" for state, count in attempt.site_counts.items() if count

@@ -16,6 +16,7 @@ from secagg.dashboard.evaluations import EvaluationHistory
 from secagg.dashboard.history import VersionHistory
 from secagg.errors import SecaggError
 from secagg.protocol import chain, wire
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Evidence
 from secagg.protocol.operations import AttemptRecord
 
@@ -60,8 +61,8 @@ def group_cut_offs(sites: Iterable[ExcludedSite]) -> list[OrganizationCutOffs]:
 class _PollingClient(ClusterClient):
     """Fetches each attempt record once, instead of the last 1,000 at every poll."""
 
-    def __init__(self, directory: Path) -> None:
-        super().__init__(directory, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
+    def __init__(self, directory: Path, job: str) -> None:
+        super().__init__(directory, timeout_seconds=REQUEST_TIMEOUT_SECONDS, job=job)
         self._records: deque[AttemptRecord] = deque(maxlen=MAX_ATTEMPT_COUNT)
 
     async def list_attempts(self, start: int = 0, limit: int | None = None) -> list[AttemptRecord]:
@@ -79,10 +80,12 @@ class _PollingClient(ClusterClient):
 
 
 class Collector:
-    """`client` must be entered before `run`."""
+    """Follows one job. `client` must be entered before `run`."""
 
-    def __init__(self, directory: Path) -> None:
-        self.client = _PollingClient(directory)
+    def __init__(self, directory: Path, job: str = DEFAULT_JOB) -> None:
+        self.client = _PollingClient(directory, job)
+        self.job_names: tuple[str, ...] = ()
+        """Of the whole federation, as a leader last gave them."""
         self._directory, self._history = directory, VersionHistory()
         self._evaluations = EvaluationHistory()
         self._evaluation_error: str | None = None
@@ -132,6 +135,7 @@ class Collector:
         if report.error is None:
             self._cut_offs = group_cut_offs(report.excluded_sites)
             self._recorded_attempt_count = report.recorded_attempt_count
+        self.job_names = report.job_names or self.job_names
         report.excluded_sites = []
         self._report, self._reported_at = report, time.monotonic()
         self._report_changed.notify()
@@ -163,6 +167,7 @@ class Collector:
     def build_overview(self) -> dict[str, Any]:
         return {
             "name": self._directory.resolve().name,
+            "job": self.client.job,
             "report": self._report,
             "report_age_seconds": time.monotonic() - self._reported_at,
             "errors": list(self._errors.values()),

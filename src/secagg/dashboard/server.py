@@ -13,7 +13,9 @@ from aiohttp.typedefs import Handler
 from secagg.administration.authority.ports import LOOPBACK_HOST
 from secagg.administration.monitoring.participation import list_participation
 from secagg.dashboard.collector import Collector
+from secagg.dashboard.job_collectors import JobCollectors
 from secagg.errors import ConfigurationError, SecaggError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.transport.bounded_server import serve_bounded
 from secagg.transport.listeners import create_listener
 
@@ -55,27 +57,38 @@ def _create_json_response(value: object) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), content_type="application/json")
 
 
-def _create_application(collector: Collector) -> web.Application:
+def _create_application(collectors: JobCollectors) -> web.Application:
+    """Every route under /api takes the query parameter `job`."""
+
+    async def get_collector(request: web.Request) -> Collector:
+        return await collectors.get_collector(request.query.get("job"))
+
     async def send_asset(request: web.Request) -> web.Response:
         name, content_type = _ASSETS[request.path]
         body = files("secagg.dashboard").joinpath("static", name).read_bytes()
         return web.Response(body=body, content_type=content_type, charset="utf-8")
 
     async def send_overview(request: web.Request) -> web.Response:
-        return _create_json_response(collector.build_overview())
+        return _create_json_response(await collectors.build_overview(request.query.get("job")))
 
     async def send_versions(request: web.Request) -> web.Response:
         text = request.match_info["last"]
+        try:
+            collector = await get_collector(request)
+        except ConfigurationError:  # The overview states the cause.
+            return _create_json_response([])
         return _create_json_response(collector.list_versions(None if text == "head" else int(text)))
 
     async def send_survivors(request: web.Request) -> web.Response:
         version = int(request.match_info["version"])
+        collector = await get_collector(request)
         if (survivors := await collector.fetch_survivors(version)) is None:
             raise web.HTTPNotFound(text=f"version={version} is not published")
         return _create_json_response(survivors)
 
     async def send_participation(request: web.Request) -> web.Response:
         try:
+            collector = await get_collector(request)
             sites = await list_participation(collector.client, request.query.get("name", ""))
         except ConfigurationError as error:
             return _create_json_response({"error": str(error)})
@@ -98,11 +111,13 @@ def _create_application(collector: Collector) -> web.Application:
     return application
 
 
-async def serve_dashboard(directory: Path, port: int, report_url: Callable[[str], None]) -> None:
+async def serve_dashboard(
+    directory: Path, port: int, report_url: Callable[[str], None], job: str = DEFAULT_JOB
+) -> None:
     """Serve until cancelled. Port 0 selects a free port."""
-    collector = Collector(directory)
-    runner = web.AppRunner(_create_application(collector), access_log=None, shutdown_timeout=0.1)
-    async with collector.client:
+    collectors = JobCollectors(directory, job)
+    runner = web.AppRunner(_create_application(collectors), access_log=None, shutdown_timeout=0.1)
+    async with collectors:
         await runner.setup()
         try:
             try:
@@ -113,6 +128,6 @@ async def serve_dashboard(directory: Path, port: int, report_url: Callable[[str]
                 ) from None
             async with serve_bounded(listener, cast(web.Server, runner.server)):
                 report_url(f"http://{LOOPBACK_HOST}:{listener.getsockname()[1]}/")
-                await collector.run()
+                await collectors.run()
         finally:
             await runner.cleanup()

@@ -88,6 +88,8 @@ class Policy(Document, frozen=True):
     """Authorizes one evaluation of each version that is a multiple of this."""
     evaluation_accepts_disclosure: bool = False
     """Whether those evaluations count every site, instead of only complete fixed groups."""
+    trainer_version: str | None = None
+    """If set, only the sites that state exactly this text train."""
 
     @property
     def has_server_step(self) -> bool:

@@ -19,6 +19,7 @@ from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.trainer_version import TrainerVersion
 from secagg.protocol.vector.outliers import Limits, Size
 from secagg.protocol.wire import Count, Digest, Document
 
@@ -64,6 +65,8 @@ class WithdrawalReason(StrEnum):
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
     FROZEN_PART_PENDING = "frozen_part_pending"
+    CLOSED = "closed"
+    WRONG_TRAINER_VERSION = "wrong_trainer_version"
 
 
 class Status(Message, frozen=True, kw_only=True):
@@ -246,6 +249,11 @@ class Report(Message, frozen=True, kw_only=True):
     """The site's highest, if that is of another recovery than `Status.recovery_nonce`."""
     head_receipt: HeadReceipt = b""
     """The last one that the site has stored, if the node is behind."""
+    trainer_version: TrainerVersion | None = None
+    open_seconds: Seconds | None = None
+    """Until the site's window closes: 0 while it is closed, and None if it has no windows."""
+    closes_at: float | None = None
+    """The site's node replaces `open_seconds` by this time of the cluster's clock."""
 
 
 class KeysAnswer(Message, frozen=True):

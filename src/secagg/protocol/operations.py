@@ -60,6 +60,10 @@ class Exclusion(StrEnum):
     REFUSED_REQUEST = "refused_request"
     FROZEN_PART_PENDING = "frozen_part_pending"
     """The site was drawn to fill the sample while it was still downloading the frozen part."""
+    CLOSED = "closed"
+    """Likewise, while its window of `--available` did not cover the attempt. This is no failure."""
+    WRONG_TRAINER_VERSION = "wrong_trainer_version"
+    """Likewise, although it does not state the policy's `trainer_version`."""
     BAD_SHARES = "bad_shares"
     """Members could not use the site's shares, in this attempt or an earlier one of the round."""
     MISSED_FLOOR = "missed_floor"
@@ -101,6 +105,11 @@ class AttemptRecord(Document, frozen=True, kw_only=True):
     """The survivors that changed the model; None after an abort."""
     exposed_tensors: tuple[str, ...] = ()
     """The names of the first tensors that only 1 or 2 survivors changed."""
+
+    @property
+    def failures(self) -> dict[Exclusion, bytes]:
+        """`exclusions` without the closed sites, which only filled the sample."""
+        return {key: value for key, value in self.exclusions.items() if key is not Exclusion.CLOSED}
 
 
 class Command(Document, frozen=True, tag=True, kw_only=True):
@@ -289,6 +298,10 @@ class ClusterStatus(Document, frozen=True, kw_only=True):
     signed_policy: bytes
     roster_digest: bytes
     connected_site_count: int
+    closed_site_count: int = 0
+    """The connected sites whose windows would not cover an attempt that opened now."""
+    closed_site_ids: tuple[str, ...] = ()
+    """The first of them."""
     site_software: tuple[SiteSoftware, ...] = ()
     nodes: tuple[NodeStatus, ...]
     attempt: AttemptStatus | None

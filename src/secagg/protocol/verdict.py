@@ -33,6 +33,7 @@ class ProblemCode(StrEnum):
     ATTEMPT_OVERDUE = "attempt_overdue"
     DUPLICATE_IDENTITY = "duplicate_identity"
     FROZEN_PART_PENDING = "frozen_part_pending"
+    WRONG_TRAINER_VERSION = "wrong_trainer_version"
     ORGANIZATION_LEFT_OUT = "organization_left_out"
     MODEL_UNCHANGED = "model_unchanged"
     TENSORS_EXPOSED = "tensors_exposed"

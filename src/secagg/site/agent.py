@@ -17,8 +17,10 @@ from secagg.site.network.credentials import CredentialUpdater
 from secagg.site.network.link import LinkState
 from secagg.site.network.sockets import create_socket
 from secagg.site.observer import SiteObserver
+from secagg.site.options import SiteOptions
 from secagg.site.rounds.guard import open_guard
 from secagg.site.training import UpdateProducer
+from secagg.site.window_clock import WindowClock
 from secagg.transport.client import NodeClient, SocketFactory
 
 
@@ -36,6 +38,7 @@ class SiteAgent:
         socket_factory: SocketFactory | None = None,
         verification_cache: VerificationCache | None = None,
         executor: Executor | None = None,
+        options: SiteOptions | None = None,
     ) -> None:
         """`executor` runs the signature checks and key agreements; the default is the loop's.
 
@@ -48,6 +51,7 @@ class SiteAgent:
         self._proxy, self._socket_factory = proxy, socket_factory
         self._verification_cache = verification_cache or VerificationCache()
         self._executor = executor
+        self._options = options or SiteOptions()
 
     def add_job(self, job: SiteJob) -> None:
         """Call this before `run`. A site takes part in no job that was not added."""
@@ -55,7 +59,8 @@ class SiteAgent:
 
     async def run(self, until_version: int | None = None) -> None:
         """Return once every job has published `until_version`."""
-        directory = self._directory
+        directory, options = self._directory, self._options
+        clock = WindowClock(options.availability)
         socket_factory = functools.partial(create_socket, socket_factory=self._socket_factory)
         pending_names = {job.name for job in self._jobs}
 
@@ -69,7 +74,12 @@ class SiteAgent:
                 for job in self._jobs
             }
             client = await stack.enter_async_context(
-                NodeClient(directory, proxy=self._proxy, socket_factory=socket_factory)
+                NodeClient(
+                    directory,
+                    proxy=self._proxy,
+                    socket_factory=socket_factory,
+                    max_rate=options.max_rate,
+                )
             )
             connection = Connection(
                 directory.config.name, client, EndpointFilter(directory).select_endpoints
@@ -78,14 +88,16 @@ class SiteAgent:
                 directory,
                 connection,
                 CredentialUpdater(directory, connection),
-                LinkState(),
+                LinkState(options.max_rate, clock),
                 self._verification_cache,
                 self._executor,
+                options.trainer_versions,
             )
             agents = {job.name: JobAgent(shared, job, guards[job.name]) for job in self._jobs}
             await run_until_first_returns(
                 connection.run(),
                 shared.credentials.run(),
+                clock.run(connection.changed.notify),
                 *(
                     agent.run(until_version, functools.partial(record_arrival, name))
                     for name, agent in agents.items()

@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import Executor
 from dataclasses import dataclass
+from typing import NoReturn
 
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.configuration import ClientDirectory
@@ -62,6 +64,7 @@ class SharedServices:
     link_state: LinkState
     verification_cache: VerificationCache
     executor: Executor | None
+    trainer_versions: Mapping[str, str]
 
 
 class JobAgent:
@@ -73,6 +76,7 @@ class JobAgent:
         self._directory = directory
         self._credentials = shared.credentials
         self._guard = guard
+        self._trainer_version = shared.trainer_versions.get(job.name)
         self._genesis_digest: bytes | None = None
         models = job.models or DiskModelCache(job_directory / "model")
         frozen_cache = job.frozen_cache or DiskFrozenCache(job_directory / FROZEN_DIRECTORY_NAME)
@@ -99,7 +103,7 @@ class JobAgent:
         )
         self._frozen = FrozenDownloader(
             connection,
-            self._link.download,
+            self._link,
             frozen_cache,
             observer,
             self._downloader.restart_refresh,
@@ -127,6 +131,7 @@ class JobAgent:
             self._link,
             observer,
             shared.executor,
+            self._trainer_version,
         )
 
     async def run(self, until_version: int | None, record_arrival: Callable[[], bool]) -> None:
@@ -143,13 +148,26 @@ class JobAgent:
             self._runs.run(),
             self._frozen.run(),
             self._link.probe_before_transfers(self._downloader.is_refresh_due),
+            self._report_windows(),
             follow_versions(),
         )
+
+    async def _report_windows(self) -> NoReturn:
+        """An idle site's next heartbeat may be a minute away."""
+        connection, clock = self._connection, self._link.clock
+        if clock.open_seconds == math.inf:
+            await wait_until_cancelled()
+        while True:
+            await connection.changed.wait_until(lambda: not clock.is_open)
+            await connection.changed.wait_until(lambda: clock.is_open)
+            self._downloader.restart_refresh()
+            await connection.send_report()
 
     def _build_report(self) -> Report:
         status = self._connection.status
         known = self._guard.state
         is_other_recovery = status and status.recovery_nonce != known.incarnation.recovery_nonce
+        open_seconds = self._link.clock.open_seconds
         return Report(
             run=status.run if status else None,
             target_version=self._downloader.target_version,
@@ -159,6 +177,8 @@ class JobAgent:
             certificate_expires_at=self._credentials.expires_at,
             process_ids=status.process_ids if status else (),
             signed_incarnation=known.signed_incarnation if is_other_recovery else b"",
+            trainer_version=self._trainer_version,
+            open_seconds=None if open_seconds == math.inf else open_seconds,
             **self._link.get_report_fields(),
         )
 
@@ -193,8 +213,9 @@ class JobAgent:
             if (status := connection.status) is None:
                 return None
             is_final = until_version is not None and status.head_version >= until_version
-            is_needed = is_final or status.is_in_next_sample or self._runs.is_model_needed
+            is_needed = status.is_in_next_sample or self._runs.is_model_needed
             is_needed = is_needed or self._downloader.should_refresh(status)
+            is_needed = is_final or (is_needed and self._link.clock.is_open)
             return status.head_version, status.head_digest, status.signed_base, is_needed
 
         async def fetch_target(

@@ -29,6 +29,7 @@ from secagg.transport.errors import (
 )
 from secagg.transport.node_routing import RoutingConnector, find_shared_addresses
 from secagg.transport.proxy import select_proxy
+from secagg.transport.rate_limit import RateLimitedConnector
 from secagg.transport.traffic import client_traffic
 
 CHUNK_BYTES = 256 * 1024
@@ -192,12 +193,17 @@ class HttpClient:
         *,
         get_proxy: Callable[[Endpoint], URL | None] = lambda endpoint: None,
         socket_factory: SocketFactory | None = None,
+        max_rate: int | None = None,
     ) -> None:
+        """`max_rate` limits each direction of all connections together, in bytes a second."""
         self.ssl_context = ssl_context
         self.connect_timeout_seconds: float | None = None
         """If set, it replaces the `timeout_seconds` of each request for the handshakes."""
         self._get_proxy = get_proxy
-        connector = self._connector = RoutingConnector(
+        create_connector: Callable[..., RoutingConnector] = (
+            functools.partial(RateLimitedConnector, max_rate) if max_rate else RoutingConnector
+        )
+        connector = self._connector = create_connector(
             ssl=ssl_context, limit=0, keepalive_timeout=30, socket_factory=socket_factory
         )
         # aiohttp's tracing reports only the bodies that are read whole.
@@ -343,6 +349,7 @@ class NodeClient(HttpClient):
         *,
         proxy: str | None = None,
         socket_factory: SocketFactory | None = None,
+        max_rate: int | None = None,
     ) -> None:
         self.endpoints = directory.config.endpoints
         for endpoint in self.endpoints:
@@ -351,6 +358,7 @@ class NodeClient(HttpClient):
             create_client_context(directory),
             get_proxy=lambda endpoint: select_proxy(endpoint, proxy),
             socket_factory=socket_factory,
+            max_rate=max_rate,
         )
         self._directory = directory
         self._shared_addresses = find_shared_addresses(self.endpoints)

@@ -87,6 +87,7 @@ def derive_policy(
         server_momentum=values.get("server_momentum", 0.0),
         evaluate_every=values.get("evaluate_every"),
         evaluation_accepts_disclosure=values.get("evaluation_accepts_disclosure", False),
+        trainer_version=values.get("trainer_version"),
     )
 
 

@@ -129,6 +129,8 @@ class StatusReport:
     software_version: str = SOFTWARE_VERSION
     site_id: str | None = None
     """Of the directory, if that is a site's."""
+    job_names: tuple[str, ...] = ()
+    """Of the whole federation. The other fields describe one job."""
     head_version: int | None = None
     head_digest: str | None = None
     signed_base: str | None = None
@@ -139,6 +141,9 @@ class StatusReport:
     settings: dict[str, Any] | None = None
     connected_site_count: int | None = None
     enrolled_site_count: int | None = None
+    closed_site_count: int = 0
+    closed_site_ids: tuple[str, ...] = ()
+    """The first of the connected sites whose windows would not cover a round that began now."""
     site_software: tuple[SiteSoftware, ...] = ()
     attempt: AttemptStatus | None = None
     waiting_reason: str | None = None
@@ -175,7 +180,7 @@ def count_exclusions(records: Iterable[AttemptRecord], roster: Roster) -> list[E
     reasons_by_index: dict[int, Counter[str]] = defaultdict(Counter)
     latest_by_index: dict[int, tuple[int, bool]] = defaultdict(lambda: (0, False))
     for record in records:
-        for reason, packed_indexes in record.exclusions.items():
+        for reason, packed_indexes in record.failures.items():
             for index in unpack_indexes(packed_indexes):
                 reasons_by_index[index][reason.value] += 1
                 latest = (record.attempt, reason not in _DROPOUT_REASONS)
@@ -200,7 +205,7 @@ def count_exclusions(records: Iterable[AttemptRecord], roster: Roster) -> list[E
 def group_exclusions(record: AttemptRecord, roster: Roster) -> list[ExcludedGroup]:
     """Return sites with a bug before the dropouts, and then the largest groups first."""
     site_ids: dict[tuple[str, Exclusion], list[str]] = defaultdict(list)
-    for reason, packed_indexes in record.exclusions.items():
+    for reason, packed_indexes in record.failures.items():
         for index in unpack_indexes(packed_indexes):
             if index < len(roster.sites):
                 site = roster.sites[index]
@@ -277,6 +282,9 @@ async def _add_leader_status(
     report.settings = collect_settings(status, client.directory.config.authority_key)
     report.attempt, report.waiting_reason = status.attempt, status.waiting_reason
     report.connected_site_count = status.connected_site_count
+    report.closed_site_count = status.closed_site_count
+    report.closed_site_ids = status.closed_site_ids
+    report.job_names = status.job_names
     report.site_software = status.site_software
     report.problems += status.problems
     for node_status in status.nodes:

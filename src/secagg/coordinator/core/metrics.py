@@ -1,12 +1,15 @@
 """The core process's Prometheus metrics, derived from the committed states that it follows.
 
 Nothing here runs on the upload or commit path, and no label identifies a site or an organization.
+
+Each metric of a job is exported as `secagg_job_NAME` with the label `job_name`, because Prometheus
+sets `job` to the name of its scrape job. The default job's are also exported as `secagg_NAME`.
 """
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from operator import attrgetter
 from typing import NoReturn
 
 from aiohttp import web
@@ -19,6 +22,7 @@ from secagg.coordinator.services import NodeServices
 from secagg.coordinator.storage_status import build_storage_status
 from secagg.errors import SecaggError
 from secagg.protocol.archive import count_archived_versions
+from secagg.protocol.jobs import DEFAULT_JOB, get_job_path
 from secagg.protocol.operations import AbortReason, AttemptRecord, ClusterStatus, Exclusion
 from secagg.protocol.rounds.state import ClusterState, Phase
 from secagg.protocol.verdict import (
@@ -74,7 +78,8 @@ class AttemptCounters:
         for outcome in ("published", *AbortReason):
             self._attempts.labels(outcome)
         for reason in Exclusion:
-            self._cut_offs.labels(reason)
+            if reason is not Exclusion.CLOSED:
+                self._cut_offs.labels(reason)
         self._counted_attempt: int | None = None
         self._upload_end_by_attempt: dict[int, float] = {}
 
@@ -88,7 +93,7 @@ class AttemptCounters:
 
     def _count_attempt(self, record: AttemptRecord) -> None:
         self._attempts.labels(record.abort_reason or "published").inc()
-        for reason, packed_indexes in record.exclusions.items():
+        for reason, packed_indexes in record.failures.items():
             self._cut_offs.labels(reason).inc(len(unpack_indexes(packed_indexes)))
         if record.version is not None:
             self._round_duration.observe(record.ended_at - record.opened_at)
@@ -99,29 +104,60 @@ class AttemptCounters:
 class CoreMetrics:
     def __init__(self, services: NodeServices) -> None:
         self._services, self._follower = services, services.follower
-        self._counters = AttemptCounters()
+        self._counters: dict[str, AttemptCounters] = defaultdict(AttemptCounters)
 
     async def run(self) -> NoReturn:
+        await self._services.process.run_for_each_job(self._count_attempts)
+
+    async def _count_attempts(self, services: NodeServices) -> NoReturn:
+        follower = services.follower
         while True:
-            if self._follower.state is not None:
-                self._counters.observe_state(self._follower.state)
-            await self._follower.changed.wait()
+            if follower.state is not None:
+                self._counters[services.job].observe_state(follower.state)
+            await follower.changed.wait()
 
     async def send_metrics(self, request: web.Request) -> web.Response:
-        status, problems = await asyncio.gather(
-            self._fetch_leader_status(), self._list_storage_problems()
+        states = self._follower.links.states
+        active_jobs = [job for job, state in states.items() if not state.is_archived]
+        jobs = list(dict.fromkeys([DEFAULT_JOB, *active_jobs]))
+        problems, statuses = await asyncio.gather(
+            self._list_storage_problems(), asyncio.gather(*map(self._fetch_leader_status, jobs))
         )
+        status = statuses[0]
         problems += status.problems if status else (NO_LEADER_PROBLEM,)
-        gauges = MetricList(
-            *self._list_node_gauges(), *_list_status_gauges(status), *_list_verdict_gauges(problems)
+        by_job = {
+            job: list(self._list_job_metrics(job, item))
+            for job, item in zip(jobs, statuses, strict=True)
+        }
+        verdicts = {
+            job: compute_verdict(item.problems).level
+            for job, item in zip(jobs, statuses, strict=True)
+            if item and job in active_jobs
+        }
+        metrics = MetricList(
+            *self._list_node_gauges(),
+            *_list_cluster_gauges(status),
+            *_list_verdict_gauges(problems),
+            *_list_archive_gauges(states),
+            *by_job[DEFAULT_JOB],
+            *_label_jobs({job: by_job[job] for job in active_jobs}),
+            create_labelled_gauge("job_verdict", "The leader's verdict.", "job_name", verdicts),
         )
-        return web.Response(body=generate_latest(gauges) + generate_latest(self._counters.registry))
+        return web.Response(body=generate_latest(metrics))
 
-    async def _fetch_leader_status(self) -> ClusterStatus | None:
+    def _list_job_metrics(self, job: str, status: ClusterStatus | None) -> Iterator[Metric]:
+        if (state := self._services.process.get_job(job).follower.state) is not None:
+            yield from _list_state_gauges(state)
+        if status is not None:
+            yield from _list_status_gauges(status)
+        yield from self._counters[job].registry.collect()
+
+    async def _fetch_leader_status(self, job: str) -> ClusterStatus | None:
         with contextlib.suppress(SecaggError, TimeoutError):
             async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
                 endpoint = self._follower.links.get_leader_endpoint()
-                body = await self._services.peers.client.request(endpoint, "GET", "/v1/status")
+                path = get_job_path(job, "/v1/status")
+                body = await self._services.peers.client.request(endpoint, "GET", path)
                 return decode(body, ClusterStatus)
         return None
 
@@ -145,8 +181,9 @@ class CoreMetrics:
         is_degraded = self._follower.links.degradation is not None
         yield create_gauge("degraded", "1 if this node counts as lost.", is_degraded)
         if self._follower.state is not None:
-            yield from _list_state_gauges(self._follower.state)
-            yield from _list_job_gauges(self._follower.links.states)
+            yield create_gauge(
+                "epoch", "Increases with every election.", self._follower.state.epoch
+            )
 
 
 def _list_verdict_gauges(problems: tuple[Problem, ...]) -> Iterator[Metric]:
@@ -162,7 +199,6 @@ def _list_verdict_gauges(problems: tuple[Problem, ...]) -> Iterator[Metric]:
 def _list_state_gauges(state: ClusterState) -> Iterator[Metric]:
     head, attempt, settings = state.head_manifest, state.attempt, state.settings
     for name, description, value in (
-        ("epoch", "Increases with every election.", state.epoch),
         ("head_version", "The newest version that this node knows.", head.version),
         ("head_published_timestamp_seconds", "When it was published.", head.published_at),
         ("head_survivors", "Sites in its average.", head.survivor_count),
@@ -185,31 +221,30 @@ def _list_state_gauges(state: ClusterState) -> Iterator[Metric]:
         )
 
 
-def _list_job_gauges(states: Mapping[str, ClusterState]) -> Iterator[Metric]:
-    """The label is not `job`, which Prometheus sets to the name of its scrape job."""
-    for name, description, attribute in (
-        ("head_version", "The newest version of each job.", "head_manifest.version"),
-        (
-            "head_published_timestamp_seconds",
-            "When it was published.",
-            "head_manifest.published_at",
-        ),
-        ("head_survivors", "Sites in its average.", "head_manifest.survivor_count"),
-        ("consecutive_aborts", "Aborted attempts since that version.", "abort_count"),
-        ("paused", "1 if the job is paused.", "settings.paused"),
-    ):
-        get_value = attrgetter(attribute)
-        values = {job: get_value(state) for job, state in states.items() if not state.is_archived}
-        yield create_labelled_gauge(f"job_{name}", description, "job_name", values)
+def _list_archive_gauges(states: Mapping[str, ClusterState]) -> Iterator[Metric]:
+    """An archived job has versions in the buckets too."""
     counts = {job: count_archived_versions(state.archived_groups) for job, state in states.items()}
     yield create_labelled_gauge(
         "job_archived_versions", "Versions that are in the buckets.", "job_name", counts
     )
 
 
-def _list_status_gauges(status: ClusterStatus | None) -> Iterator[Metric]:
-    if status is None:
-        return
+def _label_jobs(metrics_by_job: Mapping[str, list[Metric]]) -> Iterator[Metric]:
+    def rename_metric(name: str) -> str:
+        return name.replace("secagg_", "secagg_job_", 1)
+
+    families: dict[str, Metric] = {}
+    for job, metrics in metrics_by_job.items():
+        for metric in metrics:
+            name = rename_metric(metric.name)
+            family = families.setdefault(name, Metric(name, metric.documentation, metric.type))
+            for sample in metric.samples:
+                labels = {"job_name": job, **sample.labels}
+                family.add_sample(rename_metric(sample.name), labels, sample.value)
+    yield from families.values()
+
+
+def _list_status_gauges(status: ClusterStatus) -> Iterator[Metric]:
     counts = status.attempt.site_counts if status.attempt else {}
     yield create_labelled_gauge(
         "sampled_sites",
@@ -220,6 +255,14 @@ def _list_status_gauges(status: ClusterStatus | None) -> Iterator[Metric]:
     yield create_gauge(
         "connected_sites", "Sites connected to any node.", status.connected_site_count
     )
+    yield create_gauge(
+        "closed_sites", "Connected sites outside their windows.", status.closed_site_count
+    )
+
+
+def _list_cluster_gauges(status: ClusterStatus | None) -> Iterator[Metric]:
+    if status is None:
+        return
     yield create_gauge(
         "expiring_site_certificates",
         "Sites whose certificates end within 30 days.",

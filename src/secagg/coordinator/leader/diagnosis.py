@@ -17,6 +17,7 @@ from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion, NodeStatus
 from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.trainer_version import describe_trainer_version
 from secagg.protocol.verdict import (
     MAX_NAMED_SITE_COUNT,
     Problem,
@@ -29,6 +30,7 @@ from secagg.protocol.wire import unpack_indexes
 STALLED_ABORT_COUNT = 3
 """Dropouts can abort two consecutive attempts of a sound federation, by two different rules."""
 _MAX_NAMED_ORGANIZATION_COUNT = 5
+_MAX_NAMED_VERSION_COUNT = 5
 _MAX_COMMIT_SECONDS = 40.0
 _SELF_CORRECTING_ABORTS = (
     AbortReason.MISSED_FLOOR,
@@ -73,6 +75,9 @@ REMEDY_BY_EXCLUSION = {
     Exclusion.REFUSED_REQUEST: "read in the logs of these sites which request they refused",
     Exclusion.FROZEN_PART_PENDING: "wait until these sites have downloaded the frozen part; their "
     "logs show the progress",
+    Exclusion.CLOSED: "wait until these sites open, or widen their `--available` windows",
+    Exclusion.WRONG_TRAINER_VERSION: "deploy that trainer at these sites, and restart them with "
+    "`--trainer-version`",
     Exclusion.BAD_SHARES: "check the memory and the software of these sites",
     Exclusion.MISSED_FLOOR: "read in the logs of these sites why their uploads did not arrive",
     Exclusion.FAULT_ISOLATION: "check the memory and the software of the sites whose absence "
@@ -178,6 +183,26 @@ def list_frozen_part_problems(roster: Roster, indexes: Collection[int]) -> list[
         REMEDY_BY_EXCLUSION[Exclusion.FROZEN_PART_PENDING],
     )
     return [_name_sites(problem, roster, sorted(indexes))]
+
+
+def list_trainer_version_problems(
+    policy: Policy, roster: Roster, stated_versions: Mapping[int, str | None], *, is_blocking: bool
+) -> list[Problem]:
+    """`stated_versions` are by roster index, of the connected sites that state another version."""
+    if not stated_versions:
+        return []
+    counts = Counter(map(describe_trainer_version, stated_versions.values()))
+    versions = [
+        f"{count} state {name}" for name, count in counts.most_common(_MAX_NAMED_VERSION_COUNT)
+    ]
+    problem = Problem(
+        ProblemCode.WRONG_TRAINER_VERSION,
+        f"{len(stated_versions)} site(s) are not sampled, because the job requires "
+        f"trainer_version={policy.trainer_version!r} ({', '.join(versions)})",
+        REMEDY_BY_EXCLUSION[Exclusion.WRONG_TRAINER_VERSION],
+        Verdict.STALLED if is_blocking else Verdict.WARNING,
+    )
+    return [_name_sites(problem, roster, sorted(stated_versions))]
 
 
 def list_opening_problems(overdue_seconds: float, waiting_reason: str | None) -> list[Problem]:

@@ -15,8 +15,10 @@ _IGNORED_EXCLUSIONS = (
     Exclusion.MISSED_FLOOR,
     Exclusion.DUPLICATE_IDENTITY,
     Exclusion.FROZEN_PART_PENDING,
+    Exclusion.CLOSED,
+    Exclusion.WRONG_TRAINER_VERSION,
 )
-"""Dropouts and retries are routine, and a duplicate identity is a problem of its own."""
+"""Dropouts, retries and closed sites are routine, and the others are problems of their own."""
 
 
 class FailingOrganizations:

@@ -1,15 +1,42 @@
 """The leader's report for `secagg status`."""
 
+from collections import defaultdict
+
 from secagg.coordinator.leader import diagnosis
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.site_software import group_site_software
 from secagg.coordinator.peers import Peers
-from secagg.protocol.operations import AttemptStatus, ClusterStatus, NodeStatus
+from secagg.protocol.operations import AttemptStatus, ClusterStatus, Exclusion, NodeStatus
 from secagg.protocol.rounds.awaited_sites import group_awaited_sites
+from secagg.protocol.rounds.eligibility import can_fill_sample, list_ineligible_sites
 from secagg.protocol.rounds.leader import Leader
+from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.waivers import create_waiver
-from secagg.protocol.verdict import Verdict, compute_verdict
+from secagg.protocol.verdict import MAX_NAMED_SITE_COUNT, Problem, Verdict, compute_verdict
 from secagg.release import SOFTWARE_VERSION
+
+
+def _group_ineligible_sites(leader: Leader, now: float) -> dict[Exclusion, list[int]]:
+    """A site that has just connected has stated nothing yet."""
+    presence, view = leader.presence, leader.view
+    indexes = filter(view.roster.is_enrolled, filter(presence.has_report, presence.connected))
+    groups = defaultdict(list)
+    for index, reason in list_ineligible_sites(presence, sorted(indexes), view, now).items():
+        groups[reason].append(index)
+    return groups
+
+
+def _list_trainer_version_problems(leader: Leader, indexes: list[int], now: float) -> list[Problem]:
+    if not indexes:
+        return []
+    presence, view = leader.presence, leader.view
+    is_due = view.state.attempt is None and get_idle_seconds(view.state, now) <= 0
+    return diagnosis.list_trainer_version_problems(
+        view.policy,
+        view.roster,
+        {index: presence.get_report(index).trainer_version for index in indexes},
+        is_blocking=is_due and not can_fill_sample(view, set(presence.connected) - set(indexes)),
+    )
 
 
 def build_status(
@@ -72,10 +99,7 @@ def build_status(
         training_problems += diagnosis.list_opening_problems(
             leader.scheduler.get_overdue_seconds(leader.view, now), leader.scheduler.waiting_reason
         )
-    connected = leader.presence.connected
-    downloading_sites = set(connected) - set(
-        leader.presence.select_frozen_holders(connected, state)
-    )
+    ineligible = _group_ineligible_sites(leader, now)
     return ClusterStatus(
         time=now,
         job=state.job,
@@ -89,6 +113,10 @@ def build_status(
         signed_policy=state.signed_policy,
         roster_digest=state.roster.digest,
         connected_site_count=len(leader.presence.connected),
+        closed_site_count=len(ineligible[Exclusion.CLOSED]),
+        closed_site_ids=tuple(
+            sites[index].site_id for index in ineligible[Exclusion.CLOSED][:MAX_NAMED_SITE_COUNT]
+        ),
         site_software=group_site_software(
             leader.processes.software_versions, leader.view.roster, SOFTWARE_VERSION
         ),
@@ -107,7 +135,12 @@ def build_status(
             *diagnosis.list_blocked_leader_problems(state, leader.get_seconds_since_planning(now)),
             *leader.reported_incarnations.list_problems(leader.view),
             *training_problems,
-            *diagnosis.list_frozen_part_problems(leader.view.roster, downloading_sites),
+            *diagnosis.list_frozen_part_problems(
+                leader.view.roster, ineligible[Exclusion.FROZEN_PART_PENDING]
+            ),
+            *_list_trainer_version_problems(
+                leader, ineligible[Exclusion.WRONG_TRAINER_VERSION], now
+            ),
             *diagnosis.list_change_problems(state.last_attempt),
             *diagnosis.list_duplicate_problems(
                 leader.view.roster, leader.processes.list_duplicated_sites()

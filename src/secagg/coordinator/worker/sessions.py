@@ -31,6 +31,7 @@ from secagg.protocol.messages import (
     UploadState,
     wrap_message,
 )
+from secagg.protocol.rounds.eligibility import anchor_closing_time, has_other_eligibility
 from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.requests import accept_answer, build_requests
@@ -227,19 +228,25 @@ class SessionHub:
         if self._receipts and report.head_receipt:
             head_version = self._follower.get_loaded_state().head_manifest.version
             self._receipts.store_receipt(report.head_receipt, head_version)
+        if report.open_seconds is not None:
+            report = anchor_closing_time(report, session.report, self._follower.clock.get_time())
         if report == session.report:
             return
         previous, session.report = session.report, report
         expires_at = previous.certificate_expires_at if previous else None
         # A first report also clears the expiry of a certificate that was replaced offline.
         has_new_expiry = previous is None or report.certificate_expires_at != expires_at
-        # The leader draws only sites that hold the frozen part, so an idle one reports it too.
-        has_new_part = report.frozen_digest != (previous.frozen_digest if previous else None)
-        if has_new_expiry or has_new_part or session.is_reporting or report.signed_incarnation:
+        is_eligibility_new = has_other_eligibility(report, previous)
+        if (
+            has_new_expiry
+            or is_eligibility_new
+            or session.is_reporting
+            or report.signed_incarnation
+        ):
             # The reports of one batch of reads already share a message.
-            is_urgent = has_new_part or session.can_wait
+            is_urgent = is_eligibility_new or session.can_wait
             self._follower.send_event(SiteEvent(session.index, report), is_urgent=is_urgent)
-        if has_new_part:
+        if is_eligibility_new:
             session.cached_reply = None
         if report.process_ids != session.process.echoed_ids and not session.departure:
             session.process = replace(session.process, echoed_ids=report.process_ids)

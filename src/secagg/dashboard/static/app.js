@@ -26,6 +26,8 @@ const VERDICT_BADGES = { healthy: ["good", "Healthy"], warning: ["warning", "War
 
 const getElement = (id) => document.getElementById(id);
 const dialog = document.querySelector("dialog");
+// Another job is another URL, so no state of this page outlives the selection.
+const selectedJob = new URLSearchParams(location.search).get("job");
 let headVersion = null; // Unknown while the versions cannot be read.
 let lastVersion = null; // The first row of the version table; null follows the head.
 let survivorVersion = null;
@@ -33,9 +35,16 @@ let lastAttempt = null;
 let search = null; // The latest search for a site.
 
 async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
+  const query = selectedJob ? (path.includes("?") ? "&" : "?") + new URLSearchParams({ job: selectedJob }) : "";
+  const response = await fetch(path + query, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
+}
+
+function createJobOptions([job, jobNames]) {
+  const names = [...new Set([...jobNames, job])];
+  getElement("job-selector").hidden = names.length === 1 && job === "default";
+  return names.map((name) => createElement("option", name === job ? { selected: "" } : {}, name));
 }
 
 function createAlerts(alerts) {
@@ -80,7 +89,9 @@ function listSummaryItems(report, head) {
     [
       "Connected sites",
       formatCount(report?.connected_site_count),
-      settings && `of ${formatCount(report.enrolled_site_count)} enrolled`,
+      settings &&
+        `of ${formatCount(report.enrolled_site_count)} enrolled` +
+          (report.closed_site_count ? `; ${formatCount(report.closed_site_count)} closed` : ""),
     ],
     [
       "Leader",
@@ -300,6 +311,7 @@ async function updatePage() {
   document.body.classList.remove("stale");
   showStatus(getHealth(overview), listAlerts(overview));
   renderSection("name", overview.name, (name) => name);
+  renderSection("job", [overview.job, overview.job_names], createJobOptions);
   renderSection("summary", listSummaryItems(report, newestPage[0]), createSummary);
   renderSection("round", { report, now: report?.time + overview.report_age_seconds }, createRound);
   renderSection("awaited", report?.attempt?.awaited ?? null, createAwaitedSites);
@@ -326,6 +338,11 @@ async function updatePage() {
   await updateVersions(newestPage);
 }
 
+getElement("job").onchange = ({ target }) => {
+  const job = target.value;
+  target.value = target.querySelector("[selected]").value; // The Back button may restore this page.
+  location.search = new URLSearchParams({ job });
+};
 getElement("newest").onclick = () => selectPage(Infinity);
 getElement("newer").onclick = () => selectPage((lastVersion ?? headVersion) + VERSION_PAGE_SIZE);
 getElement("older").onclick = () => selectPage((lastVersion ?? headVersion) - VERSION_PAGE_SIZE);

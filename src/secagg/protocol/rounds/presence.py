@@ -317,13 +317,8 @@ class Presence:
         reconnecting = (index for index, lease in self._leases.items() if now < lease.ends_at)
         return {*self._links_by_site, *reconnecting}
 
-    def select_frozen_holders(
-        self, indexes: Collection[int], state: ClusterState
-    ) -> Collection[int]:
-        """Omit the sites that lack the base's frozen part, whose download may take many rounds."""
-        if (frozen := state.base_manifest.frozen) is None:
-            return indexes
-        return {item for item in indexes if self.get_report(item).frozen_digest == frozen.digest}
+    def has_report(self, index: int) -> bool:
+        return index in self._reports
 
     def has_departed_since(self, index: int, time: float) -> bool:
         return index in self._leases and self._leases[index].departed_at >= time

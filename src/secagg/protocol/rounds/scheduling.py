@@ -20,7 +20,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from secagg.protocol.jobs import format_job_option
-from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds import eligibility, transitions
 from secagg.protocol.rounds.incarnations import advance_attempt_count, has_incarnation
 from secagg.protocol.rounds.joint_draw import (
     JobDemand,
@@ -232,8 +232,8 @@ class Scheduler:
     def list_candidates(
         self, view: StateView, indexes: Collection[int], opens_at: float
     ) -> Collection[int]:
-        """A site that is still downloading the frozen part counts as not connected."""
-        return self._presence.select_frozen_holders(indexes, view.state)
+        """An ineligible site counts as not connected."""
+        return eligibility.select_eligible_sites(self._presence, indexes, view, opens_at)
 
     def _list_ready_sites(self, view: StateView, now: float) -> Collection[int]:
         return self.list_candidates(view, self._presence.connected, now)
@@ -372,19 +372,16 @@ class Scheduler:
                 f"{connected_count} sites are connected, "
                 f"expected at least min_survivors={view.policy.min_survivors}"
             )
-        if (ready_count := len(self._list_ready_sites(view, now))) < view.policy.min_survivors:
-            return (
-                f"{ready_count} of {connected_count} connected sites have downloaded the frozen "
-                f"part, expected at least min_survivors={view.policy.min_survivors}"
-            )
-        return None
+        return eligibility.describe_ineligible_sites(self._presence, view, now)
 
     def _draw_when_ready(self, view: StateView, due_seconds: float, now: float) -> list[int] | str:
         if view.report_size_error:
             return view.report_size_error
         connected, policy = self._list_ready_sites(view, now), view.policy
         liveness_timeout_seconds = view.state.settings.liveness_timeout_seconds
-        kept: Collection[int] = view.next_sample
+        # A delayed opening may no longer fit the windows of some announced sites.
+        declining = eligibility.list_declining_sites(self._presence, view, now)
+        kept: Collection[int] = view.next_sample - declining
         present = [index for index in kept if index in connected]
         if not kept:
             grace_seconds = _get_arrival_grace_seconds(view.state.settings)
@@ -393,7 +390,7 @@ class Scheduler:
             )
             enrolled_count = sum(not site.is_revoked for site in view.roster.sites)
             if (
-                len(connected) < enrolled_count
+                len(connected) + len(declining) < enrolled_count
                 and is_arriving
                 and due_seconds < _MAX_ARRIVAL_GRACE_COUNT * grace_seconds
             ):

@@ -13,7 +13,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
@@ -35,12 +35,19 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Policy, verify_policy
 from secagg.protocol.messages import Endpoint, WithdrawalReason
 from secagg.protocol.operations import ClusterStatus
-from secagg.protocol.rounds.pacing import Pacing
+from secagg.protocol.rounds.link_sharing import Rates
 from secagg.protocol.signed_base import verify_base
+from secagg.protocol.trainer_version import describe_trainer_version, matches_trainer_version
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.outliers import NO_LIMITS, OutlierError, validate_sizes
 from secagg.protocol.wire import BlobRef, compute_digest, decode, decode_message
 from secagg.site.checks.deadline_estimate import DeadlineEstimate
+from secagg.site.checks.job_capacity import (
+    describe_capacity,
+    estimate_pacing,
+    fetch_pacing,
+    list_previous_jobs,
+)
 from secagg.site.checks.link_measurement import fetch_frozen_part, fetch_model, measure_upload_rate
 from secagg.site.models.frozen_cache import (
     FROZEN_DIRECTORY_NAME,
@@ -49,6 +56,7 @@ from secagg.site.models.frozen_cache import (
 )
 from secagg.site.models.model_cache import list_model_files
 from secagg.site.network.sockets import create_socket
+from secagg.site.options import SiteOptions
 from secagg.site.processes.function_client import FunctionClient
 from secagg.site.processes.trainer_child import TrainerChild
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess
@@ -103,6 +111,9 @@ class SiteCheck:
     timeout_seconds: float = 15.0
     function_commands: Sequence[TrainerCommand] = ()
     """The tasks, and an evaluator of the trainer's job."""
+    options: SiteOptions = field(default_factory=SiteOptions)
+    other_jobs: Sequence[str] = ()
+    """Those that share the link. The default is the jobs that the site has run."""
 
     @property
     def _job(self) -> str:
@@ -123,7 +134,10 @@ class SiteCheck:
         try:
             self._check_credentials()
             async with NodeClient(
-                self.directory, proxy=self.proxy, socket_factory=socket_factory
+                self.directory,
+                proxy=self.proxy,
+                socket_factory=socket_factory,
+                max_rate=self.options.max_rate,
             ) as node_client:
                 client = create_job_client(node_client, self._job)
                 await self._wait_for_leader(client)
@@ -135,9 +149,13 @@ class SiteCheck:
                 model, estimate = await self._check_link(client, endpoint, head, status)
                 if head.frozen is not None:
                     model = await self._check_frozen_part(client, endpoint, head, model, estimate)
+                await self._check_other_jobs(node_client, endpoint, estimate)
             policy = verify_policy(
                 self.directory.config.authority_key, status.signed_policy, self._job
             )
+            self._check_availability(status.settings.round_seconds)
+            if trainer is not None:
+                self._check_trainer_version(policy.trainer_version)
             with _copy_trainer_directory(self.directory, self._job) as trainer_directory:
                 context = TrainContext(
                     self.directory.config.name,
@@ -325,19 +343,55 @@ class SiteCheck:
         except SecaggError as error:
             remedy = "repeat the check; a proxy or a firewall may limit large transfers"
             raise _CheckFailedError("link", error, remedy) from None
+        if max_rate := self.options.max_rate:
+            download_rate = min(download_rate, max_rate)
+            upload_rate = min(upload_rate, max_rate)
         download = _format_rate(download_rate) if download_rate else "not measured (small model)"
         self._report_result("link", f"download {download}, upload {_format_rate(upload_rate)}")
-        pacing = Pacing.from_manifest(head, model.parameter_count, status.settings)
-        if record := status.last_attempt:
-            has_narrow_uploads = record.narrow_upload_bytes < record.upload_bytes
-            narrow_size = record.narrow_upload_bytes if has_narrow_uploads else 0
-            pacing = pacing.include_wide_tensors(record.upload_bytes, narrow_size)
         return model, DeadlineEstimate(
             settings=status.settings,
-            pacing=pacing,
+            pacing=estimate_pacing(head, model.parameter_count, status),
             download_rate=download_rate,
             upload_rate=upload_rate,
         )
+
+    async def _check_other_jobs(
+        self, client: NodeClient, endpoint: Endpoint, estimate: DeadlineEstimate
+    ) -> None:
+        """A failure is only a warning, because the checked job does not depend on the others."""
+        pacing_by_job = {self._job: estimate.pacing}
+        try:
+            for job in self.other_jobs or list_previous_jobs(self.directory):
+                if job != self._job and (
+                    pacing := await fetch_pacing(create_job_client(client, job), endpoint)
+                ):
+                    pacing_by_job[job] = pacing
+        except (SecaggError, OSError) as error:
+            return self._report_result("jobs", str(error), "name the other jobs with --with-job")
+        if len(pacing_by_job) > 1:
+            # A small model gives no download rate, and a downlink is seldom slower than its uplink.
+            rates = Rates(estimate.download_rate or estimate.upload_rate, estimate.upload_rate)
+            self._report_result("jobs", *describe_capacity(pacing_by_job, rates))
+
+    def _check_availability(self, round_seconds: float) -> None:
+        if (availability := self.options.availability).is_always_open:
+            return
+        state = "open" if availability.is_open(time.time()) else "closed"
+        detail = f"{availability}; it is {time.strftime('%H:%M %Z')}, so the site is {state}"
+        if availability.longest_window_seconds <= round_seconds:
+            remedy = f"use a window that is longer than round_seconds={round_seconds:g}"
+            raise _CheckFailedError("available", detail, remedy)
+        self._report_result("available", detail)
+
+    def _check_trainer_version(self, required: str | None) -> None:
+        stated = self.options.trainer_versions.get(self._job)
+        if not matches_trainer_version(required, stated):
+            detail = (
+                f"the job requires trainer_version={required!r}, but this site states "
+                f"{describe_trainer_version(stated)}"
+            )
+            remedy = "deploy that trainer, and pass --trainer-version"
+            raise _CheckFailedError("trainer", detail, remedy)
 
     async def _check_function(
         self, command: TrainerCommand, model: Model, context: TrainContext

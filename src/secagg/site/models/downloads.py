@@ -81,7 +81,7 @@ class Downloader:
         self._connection.changed.notify()
 
     def restart_refresh(self) -> None:
-        """Treat the site as newly started, because its link was busy with the frozen part."""
+        """Treat the site as newly started, because it was closed or fetched the frozen part."""
         if (status := self._connection.status) is not None:
             self._first_head_version = status.head_version
         self._link.download.request_probes()

@@ -25,7 +25,7 @@ from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BlobRef
 from secagg.site.models.frozen_cache import FrozenCache, FrozenPart
 from secagg.site.network.job_connection import JobConnection
-from secagg.site.network.link import Direction
+from secagg.site.network.link import Link
 from secagg.site.network.link_queue import PreemptedError
 from secagg.site.observer import SiteObserver
 from secagg.transport.errors import ErrorCode, RequestError
@@ -43,14 +43,15 @@ class FrozenDownloader:
     def __init__(
         self,
         connection: JobConnection,
-        downlink: Direction,
+        link: Link,
         cache: FrozenCache,
         observer: SiteObserver,
         on_downloaded: Callable[[], None],
     ) -> None:
         """`on_downloaded` is called when a part that was incomplete has been verified."""
         self._connection = connection
-        self._downlink = downlink
+        self._downlink = link.download
+        self._clock = link.clock
         self._cache = cache
         self._observer = observer
         self._on_downloaded = on_downloaded
@@ -130,8 +131,12 @@ class FrozenDownloader:
         self._set_loading(not was_incomplete)
         self._logged_at = float("-inf")
         while self._cache.get_downloaded_size(blob) < blob.size:
+            await self._connection.changed.wait_until(lambda: self._clock.is_open)
             try:
-                await self._connection.call(functools.partial(self._download_range, blob))
+                await run_until_first_returns(
+                    self._connection.call(functools.partial(self._download_range, blob)),
+                    self._connection.changed.wait_until(lambda: not self._clock.is_open),
+                )
             except PreemptedError:
                 continue
             except RequestError as error:

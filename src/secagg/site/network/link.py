@@ -18,7 +18,6 @@ import contextlib
 import math
 import random
 from collections.abc import Callable, Coroutine, Iterator
-from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
 from secagg.concurrency import (
@@ -56,6 +55,7 @@ from secagg.site.network.probes import (
     send_upload_probe,
 )
 from secagg.site.observer import SiteObserver
+from secagg.site.window_clock import WindowClock
 from secagg.transport.client import CHUNK_BYTES
 from secagg.transport.errors import RequestError
 
@@ -97,7 +97,9 @@ def _measure_loop_lag(add_delay: Callable[[float], None]) -> Iterator[None]:
 class DirectionState:
     """What all jobs of a site know about its uplink or its downlink."""
 
-    def __init__(self) -> None:
+    def __init__(self, rate_cap: int | None) -> None:
+        self.rate_cap = rate_cap or math.inf
+        """The owner's limit. Buffers let a short measurement exceed it."""
         self.estimator = RateEstimator()
         self.queue = LinkQueue(lambda: self.estimator.peak_rate)
         self.needs_probes = True
@@ -110,12 +112,13 @@ class DirectionState:
         """Of all transfers. A probe during which it grows did not have the whole link."""
 
 
-@dataclass(frozen=True)
 class LinkState:
-    download: DirectionState = field(default_factory=DirectionState)
-    upload: DirectionState = field(default_factory=DirectionState)
-    links: list["Link"] = field(default_factory=list)
-    """One for each job."""
+    def __init__(self, rate_cap: int | None = None, clock: WindowClock | None = None) -> None:
+        self.download = DirectionState(rate_cap)
+        self.upload = DirectionState(rate_cap)
+        self.clock = clock or WindowClock()
+        self.links: list[Link] = []
+        """One for each job."""
 
 
 class Direction:
@@ -152,13 +155,17 @@ class Direction:
 
     @property
     def rate(self) -> int:
-        return self.estimator.rate
+        return int(min(self.estimator.rate, self._state.rate_cap))
+
+    @property
+    def max_rate(self) -> float:
+        return min(self.estimator.max_rate, self._state.rate_cap)
 
     def get_peak_rate(self, status: Status) -> int:
         """A link that was observed for less than a slow transfer may not have shown its best."""
         is_known = self.estimator.observed_seconds >= SLOW_FRACTION * _get_window_seconds(status)
         assumed_rate = 0 if is_known else int(RATE_VARIATION * self.rate)
-        return max(self.estimator.peak_rate, assumed_rate)
+        return int(min(max(self.estimator.peak_rate, assumed_rate), self._state.rate_cap))
 
     def expire_rate(self, status: Status) -> None:
         age_seconds = get_monotonic_time() - self.estimator.measured_at
@@ -375,6 +382,7 @@ class Link:
         """The jobs of a site pass one `state`, so that any transfer measures the link for all."""
         self._connection, self._observer = connection, observer
         state = state or LinkState()
+        self.clock = state.clock
         self._links = state.links
         self._links.append(self)
         self._run = b""
@@ -459,7 +467,7 @@ class Link:
             "peak_download_rate": self.download.get_peak_rate(status),
             "peak_upload_rate": self.upload.get_peak_rate(status),
             "may_have_fast_link": not self._is_slow_at(
-                self.download.estimator.max_rate, self.upload.estimator.max_rate
+                self.download.max_rate, self.upload.max_rate
             ),
         }
 
@@ -487,12 +495,17 @@ class Link:
             self.download.probe_when_stale(
                 lambda status: (
                     status.model_bytes
-                    if status.is_in_next_sample or (status.run is None and is_refresh_due(status))
+                    if self.clock.is_open
+                    and (
+                        status.is_in_next_sample or (status.run is None and is_refresh_due(status))
+                    )
                     else 0
                 )
             ),
             self.upload.probe_when_stale(
-                lambda status: status.upload_bytes if _is_selected(status) else 0
+                lambda status: (
+                    status.upload_bytes if self.clock.is_open and _is_selected(status) else 0
+                )
             ),
         )
 

@@ -14,6 +14,7 @@ from typing import NoReturn
 import msgspec
 
 from secagg.errors import SecaggError
+from secagg.site.options import SiteOptions
 from secagg.site.processes.agent_messages import AgentFailure, AgentOptions, AgentOutput
 from secagg.site.processes.channel import Channel
 from secagg.site.processes.interruption import CallInterrupter
@@ -42,6 +43,7 @@ class AgentChild:
         until_version: int | None,
         job: str,
         function_commands: list[TrainerCommand],
+        site_options: SiteOptions,
     ) -> None:
         self.outcome: Future[None] = Future()
         self.outcome.set_running_or_notify_cancel()
@@ -53,6 +55,7 @@ class AgentChild:
             site_directory=str(site_directory),
             job=None if trainer is None else job,
             function_commands=function_commands,
+            site_options=site_options,
             proxy=proxy,
             until_version=until_version,
             trainer_process_id=os.getpid(),

@@ -11,6 +11,7 @@ from secagg.core_dumps import disable_core_dumps
 from secagg.protocol.messages import SiteMessage, Withdrawal, WithdrawalReason
 from secagg.site.agent import SiteAgent
 from secagg.site.job_agent import SiteJob
+from secagg.site.options import SiteOptions
 from secagg.site.processes.allocator import configure_allocator
 from secagg.site.processes.function_client import SiteFunctions
 from secagg.site.processes.trainer_child import TrainerChild
@@ -49,6 +50,7 @@ async def run_agent(
     proxy: str | None,
     until_version: int | None,
     function_commands: Sequence[TrainerCommand] = (),
+    options: SiteOptions | None = None,
 ) -> None:
     """`trainers` are by job. `function_commands` start the tasks and the evaluators."""
     configure_allocator()
@@ -56,7 +58,12 @@ async def run_agent(
     async with contextlib.AsyncExitStack() as stack:
         first, *others = (_create_job(directory, *item, stack) for item in trainers.items())
         agent = SiteAgent(
-            directory, first.produce_update, job=first.name, observer=first.observer, proxy=proxy
+            directory,
+            first.produce_update,
+            job=first.name,
+            observer=first.observer,
+            proxy=proxy,
+            options=options,
         )
         for job in others:
             agent.add_job(job)
@@ -68,6 +75,7 @@ def run_with_trainer_children(
     commands: Sequence[TrainerCommand],
     proxy: str | None,
     until_version: int | None,
+    options: SiteOptions | None = None,
 ) -> None:
     """Each trainer has its own session, so SIGINT and SIGTERM are passed on to it as SIGTERM."""
 
@@ -80,7 +88,7 @@ def run_with_trainer_children(
                 for command in commands
                 if command.role is Role.TRAINER
             }
-            await run_agent(directory, trainers, proxy, until_version, commands)
+            await run_agent(directory, trainers, proxy, until_version, commands, options)
 
     disable_core_dumps()
     run_until_sigterm(run_site)

@@ -79,6 +79,7 @@ async def _run_until_shutdown(options: AgentOptions) -> None:
             options.proxy,
             options.until_version,
             options.function_commands,
+            options.site_options,
         ),
     )
 

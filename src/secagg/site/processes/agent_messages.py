@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from secagg.errors import ConfigurationError, SecaggError
+from secagg.site.options import SiteOptions
 from secagg.site.processes.trainer_options import TrainerCommand
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -17,6 +18,7 @@ class AgentOptions(msgspec.Struct, kw_only=True):
     job: str | None
     """None if the site has no trainer."""
     function_commands: list[TrainerCommand]
+    site_options: SiteOptions
     proxy: str | None
     until_version: int | None
     trainer_process_id: int

@@ -16,6 +16,7 @@ from secagg.protocol.messages import (
     UploadRequest,
     UploadState,
     Withdrawal,
+    WithdrawalReason,
 )
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.settings import Settings
@@ -76,8 +77,11 @@ class RoundLog(SiteObserver):
 
     def on_sent(self, message: SiteMessage) -> None:
         if isinstance(message, Withdrawal) and message.run == self._run:
-            logger.warning(
-                "attempt %d: withdrew with reason=%s", self._attempt, message.reason.value
+            logger.log(
+                logging.INFO if message.reason is WithdrawalReason.CLOSED else logging.WARNING,
+                "attempt %d: withdrew with reason=%s",
+                self._attempt,
+                message.reason.value,
             )
             self._run = None
 

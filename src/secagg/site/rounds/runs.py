@@ -30,6 +30,7 @@ from secagg.protocol.participant import DuplicateIdentityError, Participant
 from secagg.protocol.rounds.known_sums import BaseId
 from secagg.protocol.sharing.reports import UndecryptableShareError
 from secagg.protocol.signed_base import verify_base
+from secagg.protocol.trainer_version import describe_trainer_version, matches_trainer_version
 from secagg.protocol.wire import compute_digest, decode
 from secagg.site.models.versions import VersionTracker
 from secagg.site.network.job_connection import JobConnection
@@ -65,6 +66,13 @@ class _Run:
         )
 
 
+class _DeclinedRunError(Exception):
+    """The site only fills the sample, and takes no part in the run, not even on its committee."""
+
+    def __init__(self, reason: WithdrawalReason) -> None:
+        self.reason = reason
+
+
 class RunHandler:
     def __init__(
         self,
@@ -76,7 +84,9 @@ class RunHandler:
         link: Link,
         observer: SiteObserver,
         executor: Executor | None,
+        trainer_version: str | None,
     ) -> None:
+        self._trainer_version = trainer_version
         self._directory = directory
         self._executor = executor
         self._config, self._identity_key = directory.config, load_identity_key(directory)
@@ -157,6 +167,8 @@ class RunHandler:
             )
             try:
                 answer = await self._build_answer(request, digest)
+            except _DeclinedRunError as error:
+                answer = Withdrawal(digest, error.reason)
             except (SecaggError, OSError) as error:
                 if self._is_outdated(request):
                     continue
@@ -216,6 +228,19 @@ class RunHandler:
             return await run.contribution.answer_request(request)
         return await run.committee_duty.answer_request(request)
 
+    def _require_eligibility(self, trainer_version: str | None, seconds_left: float) -> None:
+        """`trainer_version` is the signed one, so no coordinator can waive it."""
+        if not matches_trainer_version(trainer_version, self._trainer_version):
+            logger.error(
+                "the job requires trainer_version=%r, but this site states %s; deploy that "
+                "trainer, and pass --trainer-version",
+                trainer_version,
+                describe_trainer_version(self._trainer_version),
+            )
+            raise _DeclinedRunError(WithdrawalReason.WRONG_TRAINER_VERSION)
+        if self._link.clock.open_seconds <= seconds_left:
+            raise _DeclinedRunError(WithdrawalReason.CLOSED)
+
     async def _join_run(self, request: KeysRequest) -> _Run | None:
         descriptor = decode(request.descriptor, Descriptor)
         self._link.set_deadline(compute_digest(request.descriptor), request.seconds_left)
@@ -228,6 +253,7 @@ class RunHandler:
         policy = verify_policy(
             self._config.authority_key, request.signed_policy, self._connection.job
         )
+        self._require_eligibility(policy.trainer_version, request.seconds_left)
         verify_incarnation(self._config.authority_key, request.signed_incarnation)
         verify_base(self._config.authority_key, descriptor.signed_base, descriptor.base_digest)
         roster = await run_until_first_returns(
