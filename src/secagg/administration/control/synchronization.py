@@ -61,6 +61,8 @@ class Synchronization:
 
 
 def is_synchronized(state: AuthorityState, status: ClusterStatus) -> bool:
+    if status.job in state.jobs:
+        state = state.select_job(status.job)
     if status.renewals_digest in state.sufficient_renewals_digests:
         state = replace(state, signed_renewals=None)
     return _has_membership(state, status) and _find_new_credentials(state, status) is None
