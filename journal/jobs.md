@@ -58,6 +58,4 @@ Presence is kept for each job, because a site subscribes to only some. One WebSo
 | `authority sync` missed a lost incarnation that only another job's guards knew. | It takes the highest report of all jobs. | `test_incarnation_that_only_a_further_job_has_used_is_passed` |
 | One job's lost files would block the recovery of all. | `--version JOB=N` and `JOB=none`. Nothing is discarded without that option. | `test_one_jobs_versions_are_discarded_only_on_request` |
 
-## Not built
-
-A site's upload queue, availability windows, `trainer_version`, each job's counters in the metrics, a job selector in the dashboard, and the storage archive.
+A site's transfer queue, its hours, `trainer_version` and each job's metrics are in [site-link-sharing.md](site-link-sharing.md).
