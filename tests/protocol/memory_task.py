@@ -150,7 +150,7 @@ class MemoryTask:
         if outcome := leader.plan_step(self.present_sites, self.now):
             return outcome
         for index in sorted(leader.take_due_sites()):
-            for request in leader.build_requests(index, self.now):
+            for request in leader.build_requests(index):
                 if index in self.present_sites:
                     answer = self._answer_request(index, decode(encode(request), LeaderMessage))
                     if answer := answer and self.intercept_answer(index, request, answer):

@@ -117,6 +117,8 @@ def _print_summary(report: "StatusReport") -> None:
         )
     elif report.waiting_reason:
         print_line(f"Waiting: {report.waiting_reason}")
+    for task in report.open_tasks:
+        print_line(task.describe_wait())
     if abort := report.last_abort:
         print_line(
             f"Last abort: attempt {abort.attempt}, "

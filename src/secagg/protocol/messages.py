@@ -19,6 +19,7 @@ from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.sharing.reports import SumKind, SumStatement
 from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.tasks.request import MAX_OPEN_TASK_COUNT, TaskId
 from secagg.protocol.trainer_version import TrainerVersion
 from secagg.protocol.vector.outliers import Limits, Size
 from secagg.protocol.wire import Count, Digest, Document
@@ -104,6 +105,8 @@ class Status(Message, frozen=True, kw_only=True):
     """False while the node reaches no leader. The site then moves to the first node that does."""
     head_receipt: HeadReceipt = b""
     """A single replica's proof, for itself, that it has published `head_version`."""
+    open_task_ids: Annotated[tuple[TaskId, ...], msgspec.Meta(max_length=MAX_OPEN_TASK_COUNT)] = ()
+    """Of all jobs. The site opens a session for each; see `tasks/messages.py`."""
 
 
 class HeadDocuments(Message, frozen=True):

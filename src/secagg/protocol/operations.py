@@ -8,6 +8,7 @@ from secagg.protocol.rounds.waivers import Waiver
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.tags import Tag, TagName
+from secagg.protocol.tasks.records import TaskStatus
 from secagg.protocol.verdict import Problem
 from secagg.protocol.wire import Document
 
@@ -320,5 +321,7 @@ class ClusterStatus(Document, frozen=True, kw_only=True):
     """The highest signed incarnation of another recovery that a site has reported."""
     expiring_site_count: int = 0
     """Sites that last reported a certificate in its warning period."""
+    open_tasks: tuple[TaskStatus, ...] = ()
+    """Of all jobs."""
     problems: tuple[Problem, ...] = ()
     last_attempt: AttemptRecord | None

@@ -1,4 +1,4 @@
-"""A running site: one connection and one link estimate, and an agent for each of its jobs."""
+"""A running site: one connection and one link estimate, an agent for each job and one for tasks."""
 
 import contextlib
 import functools
@@ -6,6 +6,7 @@ from concurrent.futures import Executor
 
 from secagg.concurrency import run_until_first_returns
 from secagg.configuration import ClientDirectory
+from secagg.identity.certificates import load_identity_key
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.site.job_agent import JobAgent, SharedServices, SiteJob
 from secagg.site.models.frozen_cache import FrozenCache
@@ -17,8 +18,14 @@ from secagg.site.network.credentials import CredentialUpdater
 from secagg.site.network.link import LinkState
 from secagg.site.network.sockets import create_socket
 from secagg.site.observer import SiteObserver
+from secagg.site.observing_job import ObservingJob
 from secagg.site.options import SiteOptions
+from secagg.site.rounds.audit import AuditLog
 from secagg.site.rounds.guard import open_guard
+from secagg.site.tasks.agent import TaskAgent
+from secagg.site.tasks.duty import TaskServices
+from secagg.site.tasks.guard import TaskGuard
+from secagg.site.tasks.interface import JobAccess, TaskFunctions
 from secagg.site.training import UpdateProducer
 from secagg.site.window_clock import WindowClock
 from secagg.transport.client import NodeClient, SocketFactory
@@ -28,7 +35,7 @@ class SiteAgent:
     def __init__(
         self,
         directory: ClientDirectory,
-        produce_update: UpdateProducer,
+        produce_update: UpdateProducer | None,
         *,
         job: str = DEFAULT_JOB,
         models: ModelCache | None = None,
@@ -39,15 +46,20 @@ class SiteAgent:
         verification_cache: VerificationCache | None = None,
         executor: Executor | None = None,
         options: SiteOptions | None = None,
+        functions: TaskFunctions | None = None,
     ) -> None:
         """`executor` runs the signature checks and key agreements; the default is the loop's.
 
         `produce_update`, both caches and `observer` belong to the site's first job, `job`.
+        Without `produce_update`, the site does not train that job. Without `functions`, it
+        declines every task.
         """
         self._directory = directory
-        self._jobs = [
-            SiteJob(job, produce_update, observer or SiteObserver(), models, frozen_cache)
-        ]
+        self._functions = functions
+        self._jobs: list[SiteJob] = []
+        if produce_update is not None:
+            observer = observer or SiteObserver()
+            self.add_job(SiteJob(job, produce_update, observer, models, frozen_cache))
         self._proxy, self._socket_factory = proxy, socket_factory
         self._verification_cache = verification_cache or VerificationCache()
         self._executor = executor
@@ -57,12 +69,32 @@ class SiteAgent:
         """Call this before `run`. A site takes part in no job that was not added."""
         self._jobs.append(job)
 
+    def _list_observed_jobs(self) -> list[str]:
+        """Return the jobs that the site follows without training. A session needs one job."""
+        trained = {job.name for job in self._jobs}
+        names = sorted(set(self._functions.evaluator_jobs if self._functions else ()) - trained)
+        return names if names or trained else [DEFAULT_JOB]
+
+    def _create_task_agent(self, shared: SharedServices, jobs: dict[str, JobAccess]) -> TaskAgent:
+        directory = self._directory
+        services = TaskServices(
+            directory,
+            load_identity_key(directory),
+            jobs,
+            self._functions,
+            TaskGuard(directory.data_directory),
+            AuditLog(directory.get_job_directory(next(iter(jobs))) / "task-audit.jsonl"),
+            self._executor,
+        )
+        return TaskAgent(services, shared.connection)
+
     async def run(self, until_version: int | None = None) -> None:
-        """Return once every job has published `until_version`."""
+        """Return once every job that the site trains has published `until_version`."""
         directory, options = self._directory, self._options
         clock = WindowClock(options.availability)
         socket_factory = functools.partial(create_socket, socket_factory=self._socket_factory)
         pending_names = {job.name for job in self._jobs}
+        observed_names = self._list_observed_jobs()
 
         def record_arrival(name: str) -> bool:
             pending_names.remove(name)
@@ -70,8 +102,8 @@ class SiteAgent:
 
         async with contextlib.AsyncExitStack() as stack:
             guards = {
-                job.name: stack.enter_context(open_guard(directory.data_directory, job.name))
-                for job in self._jobs
+                name: stack.enter_context(open_guard(directory.data_directory, name))
+                for name in (*(job.name for job in self._jobs), *observed_names)
             }
             client = await stack.enter_async_context(
                 NodeClient(
@@ -94,9 +126,13 @@ class SiteAgent:
                 options.trainer_versions,
             )
             agents = {job.name: JobAgent(shared, job, guards[job.name]) for job in self._jobs}
+            observed = {name: ObservingJob(shared, name, guards[name]) for name in observed_names}
+            accesses = {name: item.access for name, item in (agents | observed).items()}
             await run_until_first_returns(
                 connection.run(),
                 shared.credentials.run(),
+                self._create_task_agent(shared, accesses).run(),
+                *(job.run() for job in observed.values()),
                 clock.run(connection.changed.notify),
                 *(
                     agent.run(until_version, functools.partial(record_arrival, name))

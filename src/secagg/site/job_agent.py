@@ -30,6 +30,7 @@ from secagg.site.observer import SiteObserver
 from secagg.site.rounds.guard import Guard
 from secagg.site.rounds.revoked_keys import ROSTER_FILE_NAME
 from secagg.site.rounds.runs import RunHandler
+from secagg.site.tasks.interface import JobAccess
 from secagg.site.trainers.training_time import TrainingTime
 from secagg.site.trainers.update_source import UpdateSource
 from secagg.site.training import TRAINER_DIRECTORY_NAME, UpdateProducer
@@ -92,6 +93,7 @@ class JobAgent:
             shared.executor,
         )
         self._link = Link(connection, observer, shared.link_state)
+        self.access = JobAccess(connection, self._link, self._versions, guard)
         training_time = TrainingTime(job_directory)
         self._downloader = Downloader(
             connection,

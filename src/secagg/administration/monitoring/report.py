@@ -37,6 +37,7 @@ from secagg.protocol.operations import (
     SiteSoftware,
 )
 from secagg.protocol.storage_status import StorageStatus
+from secagg.protocol.tasks.records import TaskStatus
 from secagg.protocol.verdict import (
     NO_LEADER_PROBLEM,
     Problem,
@@ -144,6 +145,7 @@ class StatusReport:
     closed_site_count: int = 0
     closed_site_ids: tuple[str, ...] = ()
     """The first of the connected sites whose windows would not cover a round that began now."""
+    open_tasks: tuple[TaskStatus, ...] = ()
     site_software: tuple[SiteSoftware, ...] = ()
     attempt: AttemptStatus | None = None
     waiting_reason: str | None = None
@@ -285,6 +287,7 @@ async def _add_leader_status(
     report.closed_site_count = status.closed_site_count
     report.closed_site_ids = status.closed_site_ids
     report.job_names = status.job_names
+    report.open_tasks = status.open_tasks
     report.site_software = status.site_software
     report.problems += status.problems
     for node_status in status.nodes:

@@ -137,9 +137,14 @@ class Leadership:
         return self._tasks
 
     def _list_present_sites(self) -> set[int]:
-        now = self._links.clock.get_time()
-        presences = (driver.leader.presence for driver in self._drivers.values())
-        return {index for presence in presences for index in presence.list_available_sites(now)}
+        """Return the sites that any job would await."""
+        now, view = self._links.clock.get_time(), self._links.view
+        presences = [driver.leader.presence for driver in self._drivers.values()]
+        connected = {index for presence in presences for index in presence.connected}
+        absent = set(range(len(view.roster.sites) if view else 0)) - connected
+        return connected.union(
+            index for index in absent if any(item.is_awaited(index, now) for item in presences)
+        )
 
     def _get_driver(self, job: str) -> Driver:
         job_names = self._get_term().federation.job_names
@@ -176,7 +181,12 @@ class Leadership:
         )
         if isinstance(driver, StandbyDriver):
             problems = driver.list_problems(problems)
-        return replace(status, problems=problems, command_token=self._get_term().command_token)
+        return replace(
+            status,
+            problems=problems,
+            command_token=self._get_term().command_token,
+            open_tasks=self._get_tasks().list_statuses(),
+        )
 
     async def execute_command(self, request: web.Request) -> web.Response:
         command = decode(await read_body(request, MAX_COMMAND_BYTES), OperatorCommand)

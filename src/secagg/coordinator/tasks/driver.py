@@ -27,7 +27,8 @@ from secagg.protocol.wire import decode, encode
 
 logger = logging.getLogger(__name__)
 
-MAX_BYTES_PER_SECOND = 100e6
+MAX_BYTES_PER_SECOND = 40e6
+"""About a third of one core; see journal/tasks.md."""
 _MESSAGE_SECONDS = 2e-4
 _MAX_BURST_SECONDS = 0.005
 _TIMEOUT_CHECK_SECONDS = 0.25
@@ -174,7 +175,6 @@ class TaskDriver:
         """A site without a session gets its requests when it accepts the task again."""
         for index in sorted(self._leader.take_due_sites()):
             if (session := self._sessions.get(index)) is not None and session.link in self._links:
-                now = self._replica_links.clock.get_time()
-                for request in self._leader.build_requests(index, now):
+                for request in self._leader.build_requests(index):
                     session.send_data(index, data := encode(request))
                     await self._budget.charge_message(len(data))

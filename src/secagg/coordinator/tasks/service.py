@@ -53,9 +53,7 @@ _MIN_ANSWER_TIMEOUT_SECONDS = 10.0
 _WAIT_SECONDS = 1.0
 """Below every timeout on a client's path. The client repeats its request."""
 _EVALUATION_ROUND_COUNT = 2
-_MIN_EVALUATION_SECONDS = 120.0
-_MAX_EVALUATION_SECONDS = 3600.0
-"""These three give the timeout of a scheduled evaluation, which includes a model's download."""
+"""The timeout of a scheduled evaluation, which includes a download between rounds' transfers."""
 
 
 class TaskService:
@@ -210,7 +208,6 @@ class TaskService:
         try:
             manifest = await self._term.ledger.get_record(get_version_key(version, state.job))
             seconds = _EVALUATION_ROUND_COUNT * state.settings.round_seconds
-            seconds = min(max(seconds, _MIN_EVALUATION_SECONDS), _MAX_EVALUATION_SECONDS)
             request = create_scheduled_request(policy, manifest or b"", seconds)
             task = AuthorizedTask(encode(request), signed_policy=state.signed_policy)
             return decode(encode(task), AuthorizedTask)  # No node could read an oversized one.
@@ -228,8 +225,8 @@ class TaskService:
             logger.warning("cannot open a scheduled evaluation: %s", refusal)
 
     def _list_present_sites(self) -> Collection[int]:
-        """A new leader may not have heard of a site yet, or the site may be changing nodes."""
-        view, seconds = self._links.view, 2 * self._links.settings.liveness_timeout_seconds
+        """A new leader hears of a job's sites only once it has loaded that job's model."""
+        view, seconds = self._links.view, self._links.settings.liveness_timeout_seconds
         if view is not None and self._links.clock.get_time() < self._started_at + seconds:
             return range(len(view.roster.sites))
         return self._list_connected_sites()

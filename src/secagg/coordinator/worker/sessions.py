@@ -279,6 +279,8 @@ class SessionHub:
 
     def _get_interval_factor(self, session: Session, view: StateView, outlook: Outlook) -> int:
         """The leader awaits the report that ends a frozen download or a conflict of processes."""
+        if view.state.open_tasks:  # A task may need any site, so each must notice a failed node.
+            return 1
         frozen = view.state.base_manifest.frozen
         held_digest = session.report.frozen_digest if session.report else None
         is_report_awaited = (frozen is not None and frozen.digest != held_digest) or (
@@ -357,7 +359,7 @@ class SessionHub:
             session.is_reporting = not session.is_reporting
             if session.is_reporting and session.report is not None:
                 self._follower.send_event(SiteEvent(session.index, session.report), is_urgent=False)
-        session.is_active = is_active
+        session.is_active = is_active = is_active or bool(state.open_tasks)
         if (factor := self._get_interval_factor(session, view, outlook)) != session.interval_factor:
             session.watchdog.discount_ticks(2 * session.interval_factor)
             session.interval_factor = factor
@@ -381,6 +383,7 @@ class SessionHub:
                 session.index, self._follower.hints.prefetch_seconds
             ),
             is_node_ready=self._is_ready,
+            open_task_ids=tuple(item.task_id for item in state.open_tasks),
             model_bytes=view.pacing.model_size,
             upload_bytes=view.pacing.upload_size,
             queue_seconds=state.last_upload.seconds if state.last_upload else None,
@@ -508,6 +511,7 @@ class SessionHub:
             previous is None
             or (old_run is None) != (run is None)
             or previous.state.head != view.state.head
+            or previous.state.open_tasks != view.state.open_tasks
         ):
             return [*sample, *self._sessions]
         announced = view.next_sample ^ previous.next_sample

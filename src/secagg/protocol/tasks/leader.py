@@ -124,12 +124,12 @@ class TaskLeader:
             attempt.due_positions = set()
         return sites
 
-    def build_requests(self, index: int, now: float) -> list[LeaderMessage]:
+    def build_requests(self, index: int) -> list[LeaderMessage]:
         if reason := self._failures.get(index):
             has_other_layout = reason is TaskExclusion.OTHER_LAYOUT
             return [TaskDismissal(reason, (self._sum_layout or b"") if has_other_layout else b"")]
         if index in self._compute_deadlines:
-            return [ComputeRequest(max(0.0, self._compute_deadlines[index] - now))]
+            return [ComputeRequest()]
         if self.attempt is None or index not in self.attempt.context.position_by_index:
             return []
         return self.attempt.build_requests(self.attempt.context.position_by_index[index])

@@ -12,7 +12,6 @@ from secagg.protocol.messages import (
     Message,
     RevealAnswer,
     RevealRequest,
-    Seconds,
     SharesAnswer,
     SharesRequest,
 )
@@ -36,7 +35,7 @@ class TaskAcceptance(Message, frozen=True):
 
 
 class ComputeRequest(Message, frozen=True):
-    seconds_left: Seconds
+    """The site runs its function, once, with the timeout of the task's request."""
 
 
 class LayoutAnswer(Message, frozen=True):

@@ -34,6 +34,8 @@ MAX_MODEL_COUNT = 16
 MAX_REQUEST_BYTES = 16 * 2**10
 """Every ledger entry repeats the open tasks."""
 MAX_TIMEOUT_SECONDS = 86_400.0
+MIN_SCHEDULED_TIMEOUT_SECONDS = 120.0
+"""The leader chooses the timeout of a scheduled evaluation, but sites accept no shorter one."""
 EVALUATION_NAME = "evaluate"
 FILE_ATTEMPT = MAX_ATTEMPT
 """The `BlobRef.attempt` of a file that was uploaded for a task. No round reaches it."""
@@ -160,7 +162,9 @@ def _derive_request(
         name=EVALUATION_NAME,
         models=(model,),
         config=policy.trainer_config,
-        timeout_seconds=timeout_seconds,
+        timeout_seconds=min(
+            max(timeout_seconds, MIN_SCHEDULED_TIMEOUT_SECONDS), MAX_TIMEOUT_SECONDS
+        ),
         sample_size=policy.sample_size,
         accepts_disclosure=policy.evaluation_accepts_disclosure,
         min_organizations=policy.min_organizations,

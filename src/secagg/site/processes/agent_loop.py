@@ -18,6 +18,7 @@ from secagg.site.processes.trainer_child import TrainerChild
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess, get_call_timeout
 from secagg.site.processes.trainer_options import Role, TrainerCommand
 from secagg.site.rounds.round_log import RoundLog
+from secagg.site.tasks.functions import ProcessFunctions
 from secagg.site.trainers.state_generations import StateGenerations
 from secagg.transport.event_loop import run_event_loop
 
@@ -56,17 +57,15 @@ async def run_agent(
     configure_allocator()
     functions = SiteFunctions(directory, function_commands)
     async with contextlib.AsyncExitStack() as stack:
-        first, *others = (_create_job(directory, *item, stack) for item in trainers.items())
         agent = SiteAgent(
             directory,
-            first.produce_update,
-            job=first.name,
-            observer=first.observer,
+            None,
             proxy=proxy,
             options=options,
+            functions=ProcessFunctions(directory, functions),
         )
-        for job in others:
-            agent.add_job(job)
+        for job, trainer in trainers.items():
+            agent.add_job(_create_job(directory, job, trainer, stack))
         await run_until_first_returns(agent.run(until_version), functions.run())
 
 

@@ -29,7 +29,7 @@ class TaskCall:
     deadline: float
     """In Unix seconds of this site's clock."""
     job: JobAccess
-    """That of an evaluation. For a sum, it is the site's first job."""
+    """That of an evaluation. For a sum, it is any of the site's jobs."""
 
 
 class TaskFunctions(Protocol):

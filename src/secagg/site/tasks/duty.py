@@ -1,0 +1,299 @@
+"""A site's answers in one task: guard state and audit log first, then the network."""
+
+import asyncio
+import functools
+import logging
+import time
+from collections.abc import Mapping
+from concurrent.futures import Executor
+from dataclasses import dataclass
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from secagg.configuration import ClientDirectory
+from secagg.errors import ProtocolError, SecaggError
+from secagg.protocol.chain import verify_link
+from secagg.protocol.manifest import Manifest
+from secagg.protocol.membership import verify_policy
+from secagg.protocol.messages import ConfirmRequest, RevealRequest, WithdrawalReason
+from secagg.protocol.task_values import EncodedValues, describe_layout_difference
+from secagg.protocol.tasks.context import MAX_ATTEMPT_COUNT, TaskContext, TaskDescriptor
+from secagg.protocol.tasks.masking import PART_BYTES, get_masked_size
+from secagg.protocol.tasks.messages import (
+    ComputeRequest,
+    LayoutAnswer,
+    LeaderMessage,
+    PartRequest,
+    RunRequest,
+    TaskAcceptance,
+    TaskAnswer,
+    TaskDismissal,
+    TaskInvitation,
+    TaskKeysRequest,
+    TaskWithdrawal,
+)
+from secagg.protocol.tasks.participant import TaskParticipant
+from secagg.protocol.tasks.records import TaskExclusion, decode_layout
+from secagg.protocol.tasks.request import AuthorizedTask, create_scheduled_request, verify_task
+from secagg.protocol.wire import compute_digest, decode, encode
+from secagg.site.rounds.audit import AuditLog
+from secagg.site.rounds.revoked_keys import reject_revoked_keys
+from secagg.site.tasks.guard import RepeatedTaskError, TaskGuard
+from secagg.site.tasks.interface import JobAccess, TaskCall, TaskFunctions
+from secagg.site.training import TrainerError
+
+logger = logging.getLogger(__name__)
+
+MAX_REQUEST_AGE_SECONDS = 86_400.0
+"""Beyond its timeout. This also refuses a request that the coordinator has withheld until now."""
+_MAX_PAGE_SIZE = 1000
+
+
+@dataclass(frozen=True)
+class TaskServices:
+    """What all tasks of one agent share."""
+
+    directory: ClientDirectory
+    identity_key: Ed25519PrivateKey
+    jobs: Mapping[str, JobAccess]
+    functions: TaskFunctions | None
+    guard: TaskGuard
+    audit_log: AuditLog
+    executor: Executor | None
+
+
+class _DeclinedTaskError(Exception):
+    def __init__(self, reason: TaskExclusion) -> None:
+        self.reason = reason
+
+
+class TaskDuty:
+    """The caller passes one request at a time, and cancels a call only at the task's end.
+
+    Only an invitation may overlap another request, because its answer awaits nothing.
+    """
+
+    def __init__(self, services: TaskServices, task_id: bytes) -> None:
+        self.task_id = task_id
+        self.values: EncodedValues | None = None
+        """Every attempt sums these, so two sums cannot show how they have changed."""
+        self._services = services
+        self._config = services.directory.config
+        self._job = max(services.jobs.values(), key=lambda job: job.connection.status is not None)
+        """An evaluation replaces it by its own. A sum uses any job that the federation has."""
+        self._task: AuthorizedTask | None = None
+        self._withdrawal: TaskWithdrawal | None = None
+        self._joined_descriptors: list[bytes] = []
+        self._participant: TaskParticipant | None = None
+        self._recorded_events: set[str] = set()
+        """Of the current attempt."""
+
+    @property
+    def name(self) -> str:
+        return self._task.request.name if self._task else self.task_id.hex()
+
+    async def answer_request(self, request: LeaderMessage) -> TaskAnswer | None:
+        """A withdrawal is final, and answers every later request."""
+        if self._withdrawal is None:
+            try:
+                return await self._build_answer(request)
+            except _DeclinedTaskError as error:
+                self._withdraw(error.reason)
+            except (SecaggError, OSError) as error:
+                logger.error("site %s refuses task %s: %s", self._config.name, self.name, error)
+                is_repeated = isinstance(error, RepeatedTaskError)
+                self._withdraw(
+                    TaskExclusion.RESTARTED if is_repeated else TaskExclusion.REFUSED_REQUEST
+                )
+        return self._withdrawal
+
+    async def wait_for_idle_uplink(self) -> None:
+        """Each part of a large upload yields to the uploads of rounds."""
+        if self.values and (size := get_masked_size(len(self.values.data))) > PART_BYTES:
+            await self._job.link.upload.wait_for_turn(size, is_background=True)
+
+    def _withdraw(self, reason: TaskExclusion) -> None:
+        self._withdrawal = TaskWithdrawal(reason)
+        self._participant = None
+
+    async def _build_answer(self, request: LeaderMessage) -> TaskAnswer | None:
+        if isinstance(request, TaskInvitation):
+            self._accept_task(request.task)
+            return TaskAcceptance()
+        if (task := self._task) is None:
+            raise ProtocolError("a request precedes the invitation")
+        if isinstance(request, TaskDismissal):
+            self._log_dismissal(request)
+            raise _DeclinedTaskError(request.reason)
+        if isinstance(request, ComputeRequest):
+            self.values = self.values or await self._compute_values(task)
+            return LayoutAnswer(encode(self.values.layout))
+        if self.values is None:
+            raise RepeatedTaskError("this process does not hold the task's values")
+        if isinstance(request, TaskKeysRequest):
+            if [request.descriptor] != self._joined_descriptors[-1:] or not self._participant:
+                self._participant = await self._join_attempt(task, self.values, request.descriptor)
+            return self._participant.answer_keys()
+        if self._participant is None:
+            raise ProtocolError("a request precedes the keys of its attempt")
+        return await self._answer_in_attempt(self._participant, request)
+
+    def _log_dismissal(self, dismissal: TaskDismissal) -> None:
+        cause: str = dismissal.reason
+        if dismissal.encoded_layout and self.values:
+            expected = decode_layout(dismissal.encoded_layout)
+            difference = describe_layout_difference(self.values.layout, expected)
+            cause = f"its result differs from that of most sites: {difference}"
+        logger.error("task %s omits this site: %s", self.name, cause)
+
+    def _accept_task(self, task: AuthorizedTask) -> None:
+        if self._task is not None:
+            if task != self._task:
+                raise ProtocolError("the request differs from the accepted one")
+            return
+        functions, jobs = self._services.functions, self._services.jobs
+        request = verify_task(self._config.authority_key, task)
+        if (request.federation_id, request.task_id) != (self._config.federation_id, self.task_id):
+            raise ProtocolError("the request is of another federation or another task")
+        has_job = request.job in jobs or not request.is_evaluation
+        if functions is None or not (has_job and functions.has_function(request)):
+            raise _DeclinedTaskError(TaskExclusion.NOT_OFFERED)
+        if request.is_evaluation:
+            self._job = jobs[request.job]
+        if not self._job.link.clock.is_open:
+            raise _DeclinedTaskError(TaskExclusion.UNAVAILABLE)
+        self._task = task
+
+    async def _compute_values(self, task: AuthorizedTask) -> EncodedValues:
+        request, functions = task.request, self._services.functions
+        assert functions is not None  # The task would not have been accepted.
+        # With a deadline of its choice, a coordinator could leave only one site time for its data.
+        timeout_seconds = request.timeout_seconds
+        call = TaskCall(request, time.time() + timeout_seconds, self._job)
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                await (self._claim_evaluation if task.signed_policy else self._claim_task)(task)
+                await self._record_event(
+                    "task_compute", accepts_disclosure=request.accepts_disclosure
+                )
+                logger.info("running task %s (%s)", request.name, self.task_id.hex())
+                return await self._call_function(functions, call)
+        except TimeoutError:
+            logger.error("task %s has no result after %.1f s", request.name, timeout_seconds)
+            raise _DeclinedTaskError(TaskExclusion.TIMED_OUT) from None
+
+    async def _call_function(self, functions: TaskFunctions, call: TaskCall) -> EncodedValues:
+        try:
+            return await functions.compute_values(call)
+        except (SecaggError, OSError) as error:
+            logger.error(
+                "withdrawing from task %s: %s", call.request.name, error, exc_info=error.__cause__
+            )
+            has_timed_out = (
+                isinstance(error, TrainerError)
+                and error.reason is WithdrawalReason.TRAINING_TIMED_OUT
+            )
+            reason = TaskExclusion.TIMED_OUT if has_timed_out else TaskExclusion.FUNCTION_FAILED
+            raise _DeclinedTaskError(reason) from None
+
+    async def _claim_task(self, task: AuthorizedTask) -> None:
+        max_age_seconds = task.request.timeout_seconds + MAX_REQUEST_AGE_SECONDS
+        if (age_seconds := time.time() - task.request.issued_at) > max_age_seconds:
+            raise ProtocolError(
+                f"by this machine's clock the request is {age_seconds:.0f} s old, expected at "
+                f"most {max_age_seconds:.0f} s"
+            )
+        await self._services.guard.claim_task(self.task_id)
+
+    async def _claim_evaluation(self, task: AuthorizedTask) -> None:
+        """The policy names no model, so it must be that of a version in the verified chain."""
+        request = task.request
+        policy = verify_policy(self._config.authority_key, task.signed_policy, request.job)
+        if policy.serial < (min_serial := self._job.guard.state.policy_serial):
+            raise ProtocolError(f"policy serial is {policy.serial}, expected at least {min_serial}")
+        version = request.models[0].version or 0
+        manifest = await self._fetch_verified_manifest(version)
+        expected = create_scheduled_request(policy, manifest, request.timeout_seconds)
+        if (request.task_id, request.models) != (expected.task_id, expected.models):
+            raise ProtocolError(f"the request does not name the model of version {version}")
+        await self._services.guard.claim_evaluation(request.job, policy.serial, version)
+
+    async def _fetch_verified_manifest(self, version: int) -> bytes:
+        connection, guard = self._job.connection, self._job.guard
+        while guard.state.version < version:  # The site verifies each head by itself.
+            await connection.changed.wait(0.1)
+        known, page = guard.state, list[bytes]()
+        if (count := known.version + 1 - version) > _MAX_PAGE_SIZE:
+            raise ProtocolError(f"version {version} is too far below version {known.version}")
+        fetch_page = functools.partial(
+            connection.client.request,
+            method="GET",
+            path="/v1/versions",
+            params={"start": version, "limit": count},
+        )
+        while len(page := decode(await connection.call(fetch_page), list[bytes])) < count:
+            await asyncio.sleep(0.1)  # The node's store lags behind its leader.
+        for offset in range(1, count):
+            previous_digest = compute_digest(page[offset - 1])
+            verify_link(version + offset - 1, previous_digest, decode(page[offset], Manifest))
+        if compute_digest(page[count - 1]) != known.version_digest:
+            raise ProtocolError(f"version {version} is not in the chain that this site has seen")
+        return page[0]
+
+    async def _join_attempt(
+        self, task: AuthorizedTask, values: EncodedValues, descriptor: bytes
+    ) -> TaskParticipant:
+        """Only this process has claimed the task, so its memory records every joined attempt."""
+        if descriptor in self._joined_descriptors:
+            raise ProtocolError("this site has already left this attempt")
+        if len(self._joined_descriptors) >= MAX_ATTEMPT_COUNT:
+            raise ProtocolError(f"the task has had the maximum of {MAX_ATTEMPT_COUNT} attempts")
+        self._joined_descriptors.append(descriptor)
+        self._recorded_events.clear()
+        services, versions = self._services, self._job.versions
+        roster = await versions.get_roster(decode(descriptor, TaskDescriptor).roster_digest)
+        context = await asyncio.get_running_loop().run_in_executor(
+            services.executor, TaskContext, descriptor, task, roster
+        )
+        index = roster.index_by_site_id.get(self._config.name, -1)
+        position = context.position_by_index.get(index)
+        public_key = services.identity_key.public_key().public_bytes_raw()
+        if position is None or context.sites[position].identity_key != public_key:
+            raise ProtocolError("the sample does not hold this site with its identity key")
+        reject_revoked_keys(services.directory, None, context, versions.parse_roster)
+        if not task.request.accepts_disclosure:
+            await services.guard.require_same_group(roster, index)
+        participant = TaskParticipant(
+            context, position, services.identity_key, values, versions.verify
+        )
+        await self._record_event(
+            "task_keys", run=context.digest.hex(), sample=context.descriptor.sample
+        )
+        return participant
+
+    async def _answer_in_attempt(
+        self, participant: TaskParticipant, request: RunRequest
+    ) -> TaskAnswer | None:
+        answer = await asyncio.get_running_loop().run_in_executor(
+            self._services.executor, participant.answer_request, request
+        )
+        run = request.run.hex()
+        match request:
+            case PartRequest():
+                await self._record_event("task_upload", run=run, participants=request.participants)
+            case ConfirmRequest():
+                await self._record_event(
+                    "task_confirm", run=run, survivors=request.statement.survivors
+                )
+            case RevealRequest():
+                await self._record_event(
+                    "task_reveal", run=run, survivors=request.statement.survivors
+                )
+        return answer
+
+    async def _record_event(self, event: str, **details: object) -> None:
+        if event not in self._recorded_events:
+            await self._services.audit_log.record_entry(
+                event, task_id=self.task_id.hex(), task=self.name, **details
+            )
+            self._recorded_events.add(event)
