@@ -3,8 +3,11 @@
 import contextlib
 import dataclasses
 
+import msgspec
 import pytest
 
+from secagg.administration.monitoring.report import collect_report
+from secagg.cli.status import _print_summary
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.rounds.joint_draw import JointDraw
 from secagg.site.network import link_queue
@@ -73,3 +76,24 @@ def test_new_leader_respects_the_samples_of_its_predecessor():
             list_counted_sites(world, DEFAULT_JOB) | list_counted_sites(world, SECOND_JOB)
             >= SLOW_SITES
         )
+
+
+def test_status_reports_the_shares_of_links_that_cannot_carry_both_jobs(capsys):
+    with open_slow_world(site_count=7) as world:
+        world.wait_for_more_versions(2, 4 * LAYOUT.round_seconds)
+
+        report = world.call_client(
+            lambda client: collect_report(client, world.federation), SECOND_JOB
+        )
+
+    # Each of two jobs gets half of a slow link, instead of four sevenths.
+    assert msgspec.to_builtins(report)["reduced_shares"] == {
+        "site_count": 3,
+        "min_share": 0.875,
+        "mean_share": 0.875,
+        "site_ids": ("site-1", "site-2", "site-3"),
+    }
+    _print_summary(report)
+    assert "3 site(s) are sampled at 88% of the uniform" in " ".join(
+        capsys.readouterr().out.split()
+    )

@@ -107,6 +107,12 @@ def _print_summary(report: "StatusReport") -> None:
     if report.closed_site_count:
         names = _format_sites(report.closed_site_ids, report.closed_site_count)
         print_line(f"Closed:  {report.closed_site_count} of them, by their own windows: {names}")
+    if shares := report.reduced_shares:
+        print_line(
+            f"Shares:  {shares.site_count} site(s) are sampled at {shares.mean_share:.0%} of the "
+            f"uniform rate (lowest {shares.min_share:.0%}), because their links cannot carry all "
+            f"their jobs: {_format_sites(shares.site_ids, shares.site_count)}"
+        )
     if attempt := report.attempt:
         counts = ", ".join(
             f"{count} {state}" for state, count in attempt.site_counts.items() if count

@@ -238,6 +238,19 @@ class SiteSoftware(Document, frozen=True, kw_only=True):
     """The first of them, if they are behind."""
 
 
+class ReducedShares(Document, frozen=True, kw_only=True):
+    """The sites whose links cannot carry all their jobs, and that a job thus samples less often.
+
+    A share is a site's probability, divided by that of a uniform sample.
+    """
+
+    site_count: int
+    min_share: float
+    mean_share: float
+    site_ids: tuple[str, ...]
+    """Those with the lowest shares."""
+
+
 class AwaitedState(StrEnum):
     """What a site is doing while the open phase waits for it."""
 
@@ -303,6 +316,7 @@ class ClusterStatus(Document, frozen=True, kw_only=True):
     """The connected sites whose windows would not cover an attempt that opened now."""
     closed_site_ids: tuple[str, ...] = ()
     """The first of them."""
+    reduced_shares: ReducedShares | None = None
     site_software: tuple[SiteSoftware, ...] = ()
     nodes: tuple[NodeStatus, ...]
     attempt: AttemptStatus | None

@@ -34,6 +34,7 @@ from secagg.protocol.operations import (
     AttemptStatus,
     ClusterStatus,
     Exclusion,
+    ReducedShares,
     SiteSoftware,
 )
 from secagg.protocol.storage_status import StorageStatus
@@ -146,6 +147,7 @@ class StatusReport:
     closed_site_ids: tuple[str, ...] = ()
     """The first of the connected sites whose windows would not cover a round that began now."""
     open_tasks: tuple[TaskStatus, ...] = ()
+    reduced_shares: ReducedShares | None = None
     site_software: tuple[SiteSoftware, ...] = ()
     attempt: AttemptStatus | None = None
     waiting_reason: str | None = None
@@ -288,6 +290,7 @@ async def _add_leader_status(
     report.closed_site_ids = status.closed_site_ids
     report.job_names = status.job_names
     report.open_tasks = status.open_tasks
+    report.reduced_shares = status.reduced_shares
     report.site_software = status.site_software
     report.problems += status.problems
     for node_status in status.nodes:

@@ -31,6 +31,7 @@ from secagg.coordinator.leader.diagnosis import list_organization_problems
 from secagg.coordinator.leader.driver import Driver
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
+from secagg.coordinator.leader.reduced_shares import describe_reduced_shares
 from secagg.coordinator.leader.standby import StandbyDriver
 from secagg.coordinator.leader.state_store import StateRecord, StateStore
 from secagg.coordinator.leader.status import build_status
@@ -162,7 +163,9 @@ class Leadership:
             for name in other_jobs
             if (cause := self._describe_stall(name))
         )
-        return create_response(replace(status, problems=(*status.problems, *problems)))
+        shares = describe_reduced_shares(self._drivers[job].leader, status.time)
+        status = replace(status, problems=(*status.problems, *problems), reduced_shares=shares)
+        return create_response(status)
 
     def _describe_stall(self, job: str) -> str | None:
         if job not in self._drivers:
