@@ -19,6 +19,7 @@ from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AbortReason, ArchiveJob
 from secagg.protocol.vector.model import Model
+from secagg.protocol.verdict import ProblemCode
 from secagg.protocol.wire import decode, encode
 from secagg.site.rounds.guard import GuardState
 from secagg.storage.files import read_state_file, write_state_file
@@ -271,6 +272,30 @@ def test_sites_that_refuse_one_jobs_history_keep_training_the_other(version):
         world.wait_for_more_versions(5, 100, [DEFAULT_JOB])
 
         assert checker.head_version == stalled_version
+
+
+@pytest.mark.parametrize("version", [0, 1000], ids=["other_branch", "later_version"])
+def test_site_that_refuses_one_jobs_history_is_not_sampled_for_it(version):
+    with open_job_world(layout=Layout(site_count=6, round_seconds=20)) as world:
+        world.wait_for_more_versions(2, 40)
+        checker, site = world.checkers[SECOND_JOB], world.sites[0]
+        for item in world.checkers.values():
+            item.faulty_sites = {0}
+        faults.crash(world, site, 1.0)
+        path = site.directory.get_job_directory(SECOND_JOB) / "guard.bin"
+        state = decode(read_state_file(path), GuardState)
+        state = replace(state, version=version or state.version, version_digest=bytes(32))
+        write_state_file(path, encode(state))
+        world.run_for(15)
+        world.wait_for_more_versions(2, 40)
+        checker.faulty_sites = set()
+        first_version = world.checker.head_version
+
+        world.wait_for_more_versions(8, 40)
+
+        assert any(0 in sites for sites in world.checker.survivor_sets[first_version:])
+        (problem,) = world.call_client(lambda client: client.get_status(), SECOND_JOB).problems
+        assert (problem.code, problem.site_ids) == (ProblemCode.SITES_AHEAD, ("site-1",))
 
 
 def test_checker_finds_the_stall_from_a_shared_blob_directory(monkeypatch):

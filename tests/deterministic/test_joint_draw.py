@@ -83,7 +83,7 @@ def test_status_reports_the_shares_of_links_that_cannot_carry_both_jobs(capsys):
         world.wait_for_more_versions(2, 4 * LAYOUT.round_seconds)
 
         report = world.call_client(
-            lambda client: collect_report(client, world.federation), SECOND_JOB
+            lambda client: collect_report(client, world.federation.path), SECOND_JOB
         )
 
     # Each of two jobs gets half of a slow link, instead of four sevenths.

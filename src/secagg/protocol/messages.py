@@ -252,6 +252,8 @@ class Report(Message, frozen=True, kw_only=True):
     """The site's highest, if that is of another recovery than `Status.recovery_nonce`."""
     head_receipt: HeadReceipt = b""
     """The last one that the site has stored, if the node is behind."""
+    refuses_head: bool = False
+    """Whether the site has seen a later version, or another history, than its node's head."""
     trainer_version: TrainerVersion | None = None
     open_seconds: Seconds | None = None
     """Until the site's window closes: 0 while it is closed, and None if it has no windows."""

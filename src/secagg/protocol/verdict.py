@@ -32,6 +32,7 @@ class ProblemCode(StrEnum):
     ATTEMPTS_ABORT = "attempts_abort"
     ATTEMPT_OVERDUE = "attempt_overdue"
     DUPLICATE_IDENTITY = "duplicate_identity"
+    SITES_AHEAD = "sites_ahead"
     FROZEN_PART_PENDING = "frozen_part_pending"
     WRONG_TRAINER_VERSION = "wrong_trainer_version"
     ORGANIZATION_LEFT_OUT = "organization_left_out"

@@ -22,7 +22,7 @@ from secagg.site.models.frozen_cache import FROZEN_DIRECTORY_NAME, DiskFrozenCac
 from secagg.site.models.frozen_download import FrozenDownloader
 from secagg.site.models.model_cache import DiskModelCache, ModelCache
 from secagg.site.models.verification import VerificationCache
-from secagg.site.models.versions import VersionTracker
+from secagg.site.models.versions import ForkedChainError, VersionTracker
 from secagg.site.network.connection import Connection
 from secagg.site.network.credentials import CredentialUpdater
 from secagg.site.network.link import Link, LinkState
@@ -79,6 +79,8 @@ class JobAgent:
         self._guard = guard
         self._trainer_version = shared.trainer_versions.get(job.name)
         self._genesis_digest: bytes | None = None
+        self._has_other_history = False
+        """Whether the last head that the site tried to verify does not extend its versions."""
         models = job.models or DiskModelCache(job_directory / "model")
         frozen_cache = job.frozen_cache or DiskFrozenCache(job_directory / FROZEN_DIRECTORY_NAME)
         connection = shared.connection.add_job(job.name, guard, observer, self._build_report)
@@ -179,6 +181,7 @@ class JobAgent:
             certificate_expires_at=self._credentials.expires_at,
             process_ids=status.process_ids if status else (),
             signed_incarnation=known.signed_incarnation if is_other_recovery else b"",
+            refuses_head=self._connection.is_ahead or self._has_other_history,
             trainer_version=self._trainer_version,
             open_seconds=None if open_seconds == math.inf else open_seconds,
             **self._link.get_report_fields(),
@@ -228,6 +231,7 @@ class JobAgent:
             while True:
                 try:
                     manifests = await self._versions.verify_version(version, digest)
+                    self._has_other_history = False
                     if until_version is not None and version >= until_version:
                         return True
                     verify_base(self._directory.config.authority_key, base, digest)
@@ -245,6 +249,7 @@ class JobAgent:
                         # A run verified a newer version meanwhile; the next status names it.
                         await wait_until_cancelled()
                     logger.error("cannot accept version %d: %s", version, error)
+                    self._has_other_history |= isinstance(error, ForkedChainError)
                     if isinstance(error, OSError):
                         self._updates.record_disk_error()
                     else:

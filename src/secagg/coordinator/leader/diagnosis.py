@@ -185,6 +185,19 @@ def list_frozen_part_problems(roster: Roster, indexes: Collection[int]) -> list[
     return [_name_sites(problem, roster, sorted(indexes))]
 
 
+def list_refused_head_problems(roster: Roster, indexes: Collection[int]) -> list[Problem]:
+    """`indexes` are of the connected sites that refuse the job's head."""
+    if not indexes:
+        return []
+    problem = Problem(
+        ProblemCode.SITES_AHEAD,
+        f"{len(indexes)} site(s) are not sampled, because they have seen versions that the "
+        "cluster lacks",
+        REMEDY_BY_EXCLUSION[Exclusion.AHEAD_OF_CLUSTER],
+    )
+    return [_name_sites(problem, roster, sorted(indexes))]
+
+
 def list_trainer_version_problems(
     policy: Policy, roster: Roster, stated_versions: Mapping[int, str | None], *, is_blocking: bool
 ) -> list[Problem]:

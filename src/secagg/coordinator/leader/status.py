@@ -138,6 +138,9 @@ def build_status(
             *diagnosis.list_frozen_part_problems(
                 leader.view.roster, ineligible[Exclusion.FROZEN_PART_PENDING]
             ),
+            *diagnosis.list_refused_head_problems(
+                leader.view.roster, ineligible[Exclusion.AHEAD_OF_CLUSTER]
+            ),
             *_list_trainer_version_problems(
                 leader, ineligible[Exclusion.WRONG_TRAINER_VERSION], now
             ),

@@ -18,6 +18,7 @@ from secagg.protocol.trainer_version import matches_trainer_version
 _CLOSING_TOLERANCE_SECONDS = 2.0
 """A report's delay must not make it differ from the previous one, or nodes would forward each."""
 _CONDITIONS = {
+    Exclusion.AHEAD_OF_CLUSTER: "accept the newest version",
     Exclusion.CLOSED: "are open for a whole round",
     Exclusion.WRONG_TRAINER_VERSION: "state the required trainer_version",
     Exclusion.FROZEN_PART_PENDING: "have downloaded the frozen part",
@@ -38,6 +39,7 @@ def has_other_eligibility(report: Report, previous: Report | None) -> bool:
     previous = previous or Report()
     return (
         report.frozen_digest != previous.frozen_digest
+        or report.refuses_head != previous.refuses_head
         or report.closes_at != previous.closes_at
         or report.trainer_version != previous.trainer_version
     )
@@ -48,6 +50,8 @@ def find_ineligibility(report: Report, view: StateView, opens_at: float) -> Excl
 
     The window must last until the attempt's deadline, because committee members answer until then.
     """
+    if report.refuses_head:
+        return Exclusion.AHEAD_OF_CLUSTER
     if not matches_trainer_version(view.policy.trainer_version, report.trainer_version):
         return Exclusion.WRONG_TRAINER_VERSION
     ends_at = opens_at + view.state.settings.round_seconds

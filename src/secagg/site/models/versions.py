@@ -33,6 +33,10 @@ _RECENT_VERSION_COUNT = 4
 _PAGE_SIZE = 1000
 
 
+class ForkedChainError(ProtocolError):
+    """The node's chain has another manifest for a version that this site has seen."""
+
+
 class VersionTracker:
     def __init__(
         self,
@@ -143,7 +147,7 @@ class VersionTracker:
                 if manifest.version != next_version or (
                     is_known and last_digest != known.version_digest
                 ):
-                    raise ProtocolError(
+                    raise ForkedChainError(
                         f"version {next_version} differs from the one that this site has seen; "
                         "the version chain is forked"
                     )

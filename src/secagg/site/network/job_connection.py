@@ -83,6 +83,8 @@ class JobConnection:
         """Of the last `KeysRequest` that arrived, which may still be in `requests`."""
         self.head_documents: deque[HeadDocuments] = deque(maxlen=_MAX_HEAD_DOCUMENT_COUNT)
         """Unverified, the newest last."""
+        self.is_ahead = False
+        """Whether the job is suspended, because the nodes lack a version that the site has seen."""
         self._suspension_cause: str | None = None
         self._connection = connection
         self._guard = guard
@@ -154,11 +156,13 @@ class JobConnection:
             )
             if self._request_move():
                 raise NodeBehindError(message)
+            self.is_ahead = True
             return self._suspend(message)
         previous, self.status = self.status, status
         if previous is None or previous.ended_attempt != status.ended_attempt:
             self._move_count = 0
         self._suspension_cause = None
+        self.is_ahead = False
         self._guard.announced_receipt = status.head_receipt
         if status != previous:
             self.changed.notify()
