@@ -169,6 +169,9 @@ class Scheduler:
         self._latest_draw: tuple[ClusterState, Reservation] | None = None
         """With the state that it was drawn from. Other jobs must see it before it is committed."""
         self._revised_at = -math.inf
+        """When the announced sample was last checked for overbooked sites."""
+        self._replaced_at = -math.inf
+        """When it last got substitutes, which need time to measure their links."""
 
     def get_overdue_seconds(self, view: StateView, now: float) -> float:
         """Return how long an attempt has been due, or 0 while the bounded waits explain that."""
@@ -306,14 +309,18 @@ class Scheduler:
     ) -> list[int]:
         """An absent site is a better filler than a busy one, unless the attempt could abort."""
         ranking = rank_sites(probabilities, self._generator)
-        if replaced:  # A substitute has not prefetched.
-            rates = self.joint_draw.get_rates
-            ranking.sort(key=lambda index: compute_load(view.pacing, rates(index)) > SLOW_FRACTION)
+        if replaced:
+            ranking.sort(key=lambda index: self._get_substitute_key(view, index))
         busy_sites = sorted(index for index, value in probabilities.items() if not value)
         self._generator.shuffle(busy_sites)
         busy_sites.sort(key=lambda index: index not in replaced)
         min_live_count = math.ceil((view.policy.sample_size + view.policy.min_survivors) / 2)
         return ranking + busy_sites[: max(min_live_count - len(ranking), 0)]
+
+    def _get_substitute_key(self, view: StateView, index: int) -> tuple[bool, bool]:
+        """It has not prefetched, so a link that is known to be fast comes first."""
+        rates = self.joint_draw.get_rates(index)
+        return compute_load(view.pacing, rates) > SLOW_FRACTION, not rates.upload
 
     def _get_opening_window(self, view: StateView, now: float) -> Window:
         return Window(now, _get_expected_seconds(view.state))
@@ -341,6 +348,7 @@ class Scheduler:
         window, connected = self._get_opening_window(view, now), self._list_ready_sites(view, now)
         sample = self._draw(view, connected, view.next_sample, window, now)
         if sample and len(self._list_overbooked_sites(view, sample, now)) < len(overbooked):
+            self._replaced_at = now
             return transitions.announce_sample(view.state, sample)
         self._latest_draw = None
         return None
@@ -434,7 +442,7 @@ class Scheduler:
                 pacing.get_report_timeout(report, state.settings.probe_seconds)
                 for report in reports
             )
-            if now < due_at + max(timeouts, default=0.0):
+            if now < max(due_at, self._replaced_at) + max(timeouts, default=0.0):
                 return "announced sites are measuring their links"
         max_delay = started_at + round_seconds - now
         delays = map(pacing.get_opening_delay, reports)
