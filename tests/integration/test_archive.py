@@ -24,6 +24,7 @@ from tests.integration import test_jobs
 from tests.integration.base_case import ALL_SITES, MEAN_OF_ALL, assert_version
 from tests.integration.deployment import REPOSITORY_PATH
 from tests.integration.test_corrupt_state import wait_for_whole_ledgers
+from tests.integration.test_status_records import create_deployment_with_aggregator
 from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.monitoring import fetch_page
 from tests.support.replica_group import wait_until
@@ -40,7 +41,9 @@ class ArchivedDeployment:
         self.servers = servers
         self.path = deployment.path
         self.cluster = deployment.cluster
-        self.nodes = dict(deployment.cluster.nodes)
+        self.nodes = {
+            name: node for name, node in self.cluster.nodes.items() if node.config.is_replica
+        }
         self.configure_nodes()
 
     def configure_nodes(self, names=None, servers=None, **changes):
@@ -131,6 +134,13 @@ class ArchivedDeployment:
         report = read_json_output("model", "verify", self.path, "--timeout", 90, *options)
         assert report["model_count"] == report["head_version"] + 1
 
+    def verify_download(self, name, manifest):
+        async def download_model(client):
+            client._endpoints = [self.cluster.nodes[name].config.address.endpoint]
+            await client.download_blob(manifest.version, "model", manifest.model, None)
+
+        self.deployment.call_client(download_model)
+
     def stop_cluster(self):
         wait_for_whole_ledgers(self.deployment)
         self.deployment.stop_sites(*ALL_SITES)
@@ -152,13 +162,21 @@ class ArchivedDeployment:
 
 
 @pytest.fixture
-def create_archive(create_deployment, tmp_path_factory):
+def create_archive(create_deployment, tmp_path_factory, tmp_path):
     path = tmp_path_factory.mktemp("s3")
-    with S3Server(path / "east") as east, S3Server(path / "west") as west:
+    with (
+        S3Server(path / "east") as east,
+        S3Server(path / "west") as west,
+        contextlib.ExitStack() as stack,
+    ):
         archives = []
 
-        def create(head_version=HEAD_VERSION, **options):
-            archives.append(ArchivedDeployment(create_deployment(**options), [east, west]))
+        def create(head_version=HEAD_VERSION, has_aggregator=False, **options):
+            if has_aggregator:
+                deployment = stack.enter_context(create_deployment_with_aggregator(tmp_path))
+            else:
+                deployment = create_deployment(**options)
+            archives.append(ArchivedDeployment(deployment, [east, west]))
             archives[-1].train_until(head_version)
             return archives[-1]
 
@@ -195,11 +213,7 @@ def test_versions_move_stay_readable_and_return(create_archive):
     archive.wait_for_problem(third, ProblemCode.ARCHIVE_UNAVAILABLE, "cannot read archive.json")
     assert status.repair.incomplete_versions == ()
 
-    async def download_from_third(client):
-        client._endpoints = [archive.nodes[third].config.address.endpoint]
-        await client.download_blob(7, "model", manifests[7].model, None)
-
-    archive.deployment.call_client(download_from_third)
+    archive.verify_download(third, manifests[7])
     assert archive.list_local_blobs(third, manifests) == set()
 
     archive.run_archive_command("recall")
@@ -318,7 +332,12 @@ def test_scrub_repairs_buckets_and_copy_files_replaces_a_lost_object(create_arch
     # A new destination is filled from the remaining one.
     with S3Server(tmp_path / "north") as north:
         archive.configure_nodes(servers=[east, north])
-        wait_until(lambda: archive.has_objects(manifests, [north]), "the new bucket is complete")
+        archive.wait_for_storage(
+            name,
+            lambda item: item.repair.archive.complete_destinations == ("east", "north"),
+            "has filled the new bucket",
+        )
+        assert archive.has_objects(manifests, [north])
 
 
 def test_rounds_continue_while_the_buckets_hang_or_are_down(create_archive, tmp_path):
@@ -453,8 +472,9 @@ def test_archived_job_moves_too(create_archive, tmp_path):
     manifests = archive.wait_until_moved(job=job)
     assert archive.has_objects(manifests)
     assert all(f"/{job}/" in key for key in archive.servers[0].list_keys())
+    run_command("model", "tag", archive.path, "old", 9, "--job", job)
     run_command(
-        "model", "get", archive.path, "--job", job, "--version", 9, "--output", tmp_path / "m"
+        "model", "get", archive.path, "--job", job, "--tag", "old", "--output", tmp_path / "m"
     )
     expected = 10 + 9 * np.resize(MEAN_OF_ALL, 1000)
     np.testing.assert_allclose(load_file(tmp_path / "m")["weight"], expected, atol=1e-3)
@@ -468,10 +488,11 @@ def test_archived_job_moves_too(create_archive, tmp_path):
 
 
 def test_last_copy_of_a_file_is_found_on_the_disk_or_in_the_buckets(create_archive):
-    archive = create_archive()
+    archive = create_archive(has_aggregator=True)
     [(name, node)] = archive.nodes.items()
     archive.start_archive()
     manifests = archive.wait_until_moved()
+    archive.verify_download("aggregator-1", manifests[7])
     store, delta = BlobStore(node.blob_directory), manifests[5].delta
 
     # As if the replica had been killed before it deleted this file, long ago.

@@ -136,13 +136,14 @@ def show_archive_status(
             f"mode={policy.mode} keep_days={policy.keep_days:g} scrub_days={policy.scrub_days:g}"
         )
         print_table(
-            ("JOB", "REPLICA", "ARCHIVED VERSIONS", "PENDING", "REPAIRED OBJECTS"),
+            ("JOB", "REPLICA", "ARCHIVED VERSIONS", "PENDING", "COMPLETE IN", "REPAIRS"),
             (
                 (
                     job,
                     name,
                     format_versions(list_archived_versions(status.archived_groups)) or "none",
                     status.pending_version_count,
+                    ", ".join(status.complete_destinations) or "-",
                     status.repaired_object_count,
                 )
                 for job, name, status in reports

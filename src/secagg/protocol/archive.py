@@ -77,6 +77,8 @@ class ArchiveStatus(Document, frozen=True, kw_only=True):
     """Those with an object that is missing or corrupt in a destination, and was not repaired."""
     lost_versions: tuple[int, ...] = ()
     """Those of them with a file that no destination and no reachable replica has."""
+    complete_destinations: tuple[str, ...] = ()
+    """The names of the destinations that have every object, as far as this replica has checked."""
     repaired_object_count: int = 0
     """Since the start of this replica's core."""
 

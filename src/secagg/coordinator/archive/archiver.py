@@ -161,5 +161,8 @@ class Archiver:
             transfer_error=str(errors[min(errors)]) if errors else None,
             damaged_versions=keeper.list_damaged_versions(),
             lost_versions=keeper.list_lost_versions(),
+            complete_destinations=()
+            if self._access.errors
+            else keeper.list_complete_destinations(),
             repaired_object_count=self._repaired_count + keeper.repaired_count,
         )

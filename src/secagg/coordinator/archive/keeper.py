@@ -75,6 +75,8 @@ class GroupKeeper:
         self.deletion_failures: Failures[int] = Failures()
         self._known_groups: set[int] = set()
         self._listed_at = -math.inf
+        self._absent_blobs: dict[str, set[BlobRef]] = {}
+        """By destination: the files that the last listing lacked. Empty before the first one."""
         self.repaired_count = 0
 
     def list_damaged_versions(self) -> tuple[int, ...]:
@@ -84,6 +86,11 @@ class GroupKeeper:
         errors = self._failures.errors
         blobs = (blob for blob in errors if isinstance(errors[blob], LostBlobError))
         return tuple(sorted({self._suspects[blob] for blob in blobs}))
+
+    def list_complete_destinations(self) -> tuple[str, ...]:
+        items = sorted(self._absent_blobs.items())
+        damaged_blobs = self._failures.errors
+        return tuple(name for name, blobs in items if not damaged_blobs and not blobs)
 
     def request_check(self, manifest: Manifest) -> None:
         self._suspects |= map_blob_versions([manifest])
@@ -99,6 +106,8 @@ class GroupKeeper:
     def _discard_suspect(self, blob: BlobRef) -> None:
         self._suspects.pop(blob, None)
         self._failures.discard(blob)
+        for blobs in self._absent_blobs.values():
+            blobs.discard(blob)
 
     async def check_buckets(self, buckets: Buckets) -> None:
         progress = self._progress = self._progress or await self._load_progress()
@@ -131,18 +140,22 @@ class GroupKeeper:
     async def _compare_listings(self, buckets: Buckets) -> None:
         """Also find the local files that `copy-files` or a late transfer has left."""
         groups = sorted(self._known_groups)
-        destinations = list(buckets.destinations) if groups else []
-        listings = [await item.list_sizes(self._services.job) for item in destinations]
+        destinations, job = list(buckets.destinations), self._services.job
+        listings = {item.name: await item.list_sizes(job) for item in destinations}
+        absent_blobs: dict[str, set[BlobRef]] = {name: set() for name in listings}
         for group in groups:
             manifests = await load_manifests(self._services, group)
             for blob, version in map_blob_versions(manifests).items():
-                if any(sizes.get(get_object_name(blob)) != blob.size for sizes in listings):
-                    self._suspects[blob] = version
+                for name, sizes in listings.items():
+                    if sizes.get(get_object_name(blob)) != blob.size:
+                        self._suspects[blob] = version
+                        absent_blobs[name].add(blob)
             if await asyncio.to_thread(self._list_local_blobs, manifests):
                 self._local_groups.add(group)
             else:
                 self._local_groups.discard(group)
                 self.deletion_failures.discard(group)
+        self._absent_blobs = absent_blobs
 
     async def _select_scrubbed_group(self, progress: _ScrubProgress) -> None:
         config = self._services.config
