@@ -151,12 +151,18 @@ def test_hung_function_delays_neither_a_round_nor_another_task():
         assert list_excluded(record, TaskExclusion.TIMED_OUT) == {2}
 
 
-def test_largest_result_is_stored_in_several_commits():
-    with open_running_world(layout=Layout(back_to_back=False)) as world:
+def test_largest_task_yields_slow_uplinks_to_a_round_and_is_stored_in_several_commits():
+    """The upload phase takes over 20 s if the round shares the uplinks with the task."""
+    layout = Layout(parameter_count=2**21, round_seconds=600, back_to_back=False)
+    with open_task_world(0, layout) as world:
         world.arrays = [create_arrays(index, 99_998) for index in range(4)]
+        for site in world.sites:
+            site.uplink.bytes_per_second = 5e5
+        assert world.run_for(100, lambda: world.phase == "upload")
 
         record = world.wait_for_record(world.submit_task())
 
+        assert world.checker.attempts[0].phase_seconds["upload"] < 17
         assert world.check_result(record) == set(range(4))
         assert len(record.part_digests) > 1
 

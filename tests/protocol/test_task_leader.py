@@ -143,7 +143,7 @@ def test_site_that_always_masks_wrongly_is_isolated_and_never_published(monkeypa
     survivors = task.check_outcome(outcome := task.run())
 
     assert faulty_site in list_excluded(outcome, TaskExclusion.FAULT_ISOLATION)
-    assert len(survivors) >= 6
+    assert len(survivors) == 9
 
 
 def test_site_with_another_layout_is_told_the_common_one():

@@ -49,7 +49,7 @@ MAX_ABORT_COUNT = 8
 """For each leader."""
 _MAX_REPLACEMENT_TIMEOUTS = 2
 """A group that is selected late gets its own timeout, but not beyond this many from the start."""
-_ISOLATION_PART_COUNT = 3
+_ISOLATION_PART_COUNT = 5
 _FIRST_ISOLATING_FAILURE = 2
 """A first corrupt sum may be an accident that does not repeat."""
 _MAX_LISTED_SITE_COUNT = 5
