@@ -27,6 +27,7 @@ from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import unpack_flags
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.protocol.aggregation import read_upload
+from tests.protocol.membership_fixtures import get_membership
 
 PRIME = 2**61 - 1
 VECTORS = {
@@ -103,6 +104,7 @@ def create_production_parts():
     trained = {name: np.float32(UPLOAD_BASE[name]) + np.float32(CHANGES[name]) for name in CHANGES}
     unpack = functools.partial(unpack_flags, size=SAMPLE_SIZE)
     context = SimpleNamespace(digest=RUN, size=SAMPLE_SIZE, committee=[0], unpack=unpack)
+    context.policy = get_membership(3, 3).policy
     upload_format = UploadFormat(context, VECTORS["encoding"], base)
 
     def create_ending(checksum):

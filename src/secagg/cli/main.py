@@ -22,6 +22,7 @@ from secagg.cli import (
     jobs,
     models,
     nodes,
+    privacy,
     simulate,
     site_state,
     sites,
@@ -64,6 +65,7 @@ app.add_typer(jobs.app, name="job")
 app.add_typer(tasks.app, name="task")
 app.add_typer(archive.app, name="archive")
 app.add_typer(models.app, name="model")
+app.add_typer(privacy.app, name="privacy")
 app.add_typer(control.settings_app, name="settings")
 app.add_typer(trainer_config.app, name="config")
 app.add_typer(control.retry_app, name="retry")

@@ -90,6 +90,19 @@ class Policy(Document, frozen=True):
     """Whether those evaluations count every site, instead of only complete fixed groups."""
     trainer_version: str | None = None
     """If set, only the sites that state exactly this text train."""
+    dp_clip_norm: float | None = None
+    dp_noise_multiplier: float | None = None
+    dp_max_epsilon: float | None = None
+    """These three are set together, and turn on differential privacy; see `protocol/privacy`."""
+    dp_delta: float | None = None
+    dp_weight_cap: int | None = None
+    """The sample count from which a site has its full weight. None gives it to every site."""
+    dp_max_rho: float = 0.0
+    """The budget that sites enforce. The authority derives it from the epsilon and the delta."""
+
+    @property
+    def is_private(self) -> bool:
+        return self.dp_clip_norm is not None
 
     @property
     def has_server_step(self) -> bool:

@@ -9,6 +9,7 @@ one `Participant` for a descriptor, ever, even across restarts.
 import os
 from dataclasses import dataclass
 
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from secagg.errors import ProtocolError
@@ -25,6 +26,7 @@ from secagg.protocol.messages import (
     SharesRequest,
     UploadRequest,
 )
+from secagg.protocol.privacy.quantization import PublicUpdate
 from secagg.protocol.sharing.group_key import create_links, derive_group_key
 from secagg.protocol.sharing.key_ring import KeyRing, PublicKeys
 from secagg.protocol.sharing.keys import (
@@ -209,9 +211,12 @@ class Participant(MaskingSite):
         if self._report_request is None or self._reported is not None:
             raise ProtocolError("a run has one report, which follows the report request")
         context = self.context
-        validate_sizes(base_model.tensors, update, NO_LIMITS, context.policy)
-        size_report = create_size_report(base_model, update, context.size)
-        bound_report = create_bound_report(base_model, update, context.size)
+        if context.policy.is_private:  # Its report says only that the site can upload.
+            size_report = bound_report = np.empty(0, np.int64)
+        else:
+            validate_sizes(base_model.tensors, update, NO_LIMITS, context.policy)
+            size_report = create_size_report(base_model, update, context.size)
+            bound_report = create_bound_report(base_model, update, context.size)
         self._reported = _ReportedUpdate(base_model, update)
         bundle = create_report_bundle(
             context, self.position, size_report, bound_report, self._member_secrets
@@ -220,6 +225,8 @@ class Participant(MaskingSite):
 
     def answer_limits(self, request: LimitsRequest) -> LimitsAnswer:
         """Raises OutlierError. Answers to several lists would let a coordinator bisect a size."""
+        if self.context.policy.is_private:
+            raise ProtocolError("cannot answer the limits: the policy requires privacy")
         if self._reported is None:
             raise ProtocolError("cannot answer the limits: this site has not reported")
         if self._limits_request is None:
@@ -261,9 +268,13 @@ class Participant(MaskingSite):
         bound_set = context.unpack(request.participants)
         trailer_seeds = self._derive_mask_seeds(bound_set, derive_trailer_secret(secret))
 
+        described_update: Update = reported.update
+        if context.policy.is_private:
+            described_update = PublicUpdate(len(reported.base_model.tensors))
+
         def create_ending(vector_checksum: int) -> bytes:
             trailer = upload_format.trailer.encode_update(
-                reported.update, vector_checksum, group_key=group_key
+                described_update, vector_checksum, group_key=group_key
             )
             binding = get_self_mask_binding(request.participants, upload_format.encoding_digest)
             bundle = create_upload_bundle(

@@ -46,6 +46,7 @@ from secagg.protocol.operations import (
     ClusterStatus,
     OperatorCommand,
 )
+from secagg.protocol.privacy.spending import SpendingRecord
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.tags import Tag, TagList, describe_unknown_tag, parse_tag_name
@@ -530,6 +531,22 @@ class ClusterClient:
         return await self.get_document(
             "/v1/attempts", parse_records, {"start": start, "limit": limit}
         )
+
+    async def list_spending(self) -> list[SpendingRecord]:
+        """Return the record of every private attempt of every job."""
+        records: list[SpendingRecord] = []
+
+        def parse_page(data: bytes) -> list[SpendingRecord]:
+            page = [wire.decode(item, SpendingRecord) for item in wire.decode(data, list[bytes])]
+            if page and records and page[-1].key <= records[-1].key:
+                raise ProtocolError("a page of the privacy records ends before its start")
+            return page
+
+        while page := await self.get_document(
+            "/v1/privacy", parse_page, {"after": records[-1].key if records else ""}
+        ):
+            records += page
+        return records
 
     async def get_audit_log(self) -> AuditPage:
         """Return all pages of the command log as one."""

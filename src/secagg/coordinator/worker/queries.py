@@ -31,6 +31,7 @@ from secagg.errors import UnavailableError
 from secagg.protocol.incarnation import MAX_ATTEMPT, RecoveryMark
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AttemptRecord
+from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
 from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.tags import TagList
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
@@ -39,6 +40,7 @@ from secagg.transport.client import RECOVERY_HEADER, UNCONFIRMED_HEADER, Params
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_EVIDENCE_PAGE_SIZE = 100
+_SPENDING_PAGE_SIZE = 200
 _MIN_QUERY_BYTES = 64 * 1024
 """What a query with a smaller response counts as."""
 
@@ -89,6 +91,7 @@ class QueryHandlers:
             web.get("/v1/rosters/{digest}", self.send_roster),
             web.get("/v1/renewals/{digest}", self.send_renewals),
             web.get("/v1/attempts", pace_queries(self.send_attempts)),
+            web.get("/v1/privacy", pace_queries(self.send_spending)),
             web.get("/v1/status", pace_queries(self.send_status)),
             web.get("/v1/storage", pace_queries(self.send_storage_status)),
             web.get("/v1/replicas", self.send_replicas),
@@ -323,6 +326,12 @@ class QueryHandlers:
             max(limit, 1),
         )
         return create_response([decode(record, AttemptRecord) for record in records[:limit]])
+
+    async def send_spending(self, request: web.Request) -> web.Response:
+        """Send the encoded records of all jobs whose keys follow the key `after`."""
+        start = max(request.query.get("after", "") + "0", SPENDING_KEY_PREFIX)
+        end = SPENDING_KEY_PREFIX + "~"
+        return create_response(await self._catalog.list_records(start, end, _SPENDING_PAGE_SIZE))
 
     async def send_status(self, request: web.Request) -> web.Response:
         return await self.forward_request(request, None, 5.0)

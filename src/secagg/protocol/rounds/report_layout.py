@@ -9,6 +9,8 @@ from secagg.protocol.vector.size_report import get_size_report_length
 
 
 def create_report_layout(policy: Policy, model: Model) -> ReportLayout:
+    if policy.is_private:
+        return ReportLayout(policy.parameters, 0, 0)
     return ReportLayout(
         policy.parameters,
         get_size_report_length(policy.sample_size),

@@ -125,6 +125,7 @@ def _can_plan_early(view: StateView) -> bool:
     return (
         forecast is not None
         and forecast.is_reliable
+        and not view.policy.is_private
         and forecast.applies_to(view.base_model, view.policy)
         and view.policy.sample_size <= _MAX_EARLY_SAMPLE_SIZE
         and not view.state.revealed_sets

@@ -18,6 +18,8 @@ from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.manifest import Evidence, Manifest, Statement
 from secagg.protocol.messages import KeysAnswer, SharesAnswer
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
+from secagg.protocol.privacy.scale import PrivateScale
+from secagg.protocol.privacy.spending import SpendingRecord, get_upload_rho
 from secagg.protocol.rounds.floor_margin import update_floor_margin
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.rounds.publication_reserve import get_extra_reserve_seconds, record_publication
@@ -43,6 +45,7 @@ from secagg.protocol.sharing.key_table import encode_key_table
 from secagg.protocol.sharing.reports import SumKind, SumStatement, encode_report_table
 from secagg.protocol.sharing.shares import encode_share_table
 from secagg.protocol.vector.decoding import DecodedVersion
+from secagg.protocol.vector.encoding import create_private_encoding
 from secagg.protocol.vector.outliers import Limits, Size
 from secagg.protocol.vector.size_report import SizeSummary
 from secagg.protocol.wire import (
@@ -287,17 +290,31 @@ def close_reports(
     """Commit the reporter set. `bundles` are the shares that no table holds yet."""
     tables, blobs = _add_report_table(view, bundles)
     reporters = pack_positions([*list_positions(view.reporters), *bundles], view.context.size)
+    context, changes = view.context, {"outlier_sizes": dict(outlier_sizes), "report_tables": tables}
+    if (scale := PrivateScale.from_policy(context.policy, view.base_model.parameter_count)) is None:
+        statement = SumStatement(view.state.digest, SumKind.SIZE, reporters)
+        state = _enter_phase(
+            state, view, Phase.SIZE_CONFIRM, now, exclusions, sum_statement=statement, **changes
+        )
+        return Proposal(state, blobs)
+    # The policy fixes the plan, so no small sum is opened, and all reporters upload.
     state = _enter_phase(
         state,
         view,
-        Phase.SIZE_CONFIRM,
+        Phase.UPLOAD,
         now,
         exclusions,
-        outlier_sizes=dict(outlier_sizes),
-        report_tables=tables,
-        sum_statement=SumStatement(view.state.digest, SumKind.SIZE, reporters),
+        sum_statement=SumStatement(view.state.digest, SumKind.BOUND, reporters),
+        encoding=encode(create_private_encoding(scale, view.base_model, context.size)),
+        **changes,
     )
-    return Proposal(state, blobs)
+    spending = SpendingRecord(
+        job=state.job,
+        attempt=view.attempt.number,
+        rho=get_upload_rho(context.policy),
+        sites=pack_indexes(context.sample[item] for item in context.list_positions(reporters)),
+    )
+    return Proposal(state, records={spending.key: encode(spending)})
 
 
 def certify_sum(

@@ -9,7 +9,7 @@ a delta, and `test_word_vectors.py` beside it a second implementation.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -19,6 +19,7 @@ from secagg.protocol.kernel import CHECKSUM_PRIME, add_masks, compute_checksum
 from secagg.protocol.manifest import ServerStep
 from secagg.protocol.membership import Policy
 from secagg.protocol.operations import AbortReason
+from secagg.protocol.privacy.rounding import plan_private_rounding
 from secagg.protocol.sharing.keys import derive_key
 from secagg.protocol.vector.delta import encode_block, encode_delta_header
 from secagg.protocol.vector.encoding import PHASE_COUNT, WORD_BITS, UploadFormat
@@ -40,8 +41,8 @@ _MAX_LISTED_NAME_COUNT = 8
 class DecodedVersion:
     error_bounds: ErrorBounds
     metrics: dict[str, float]
-    changed_site_count: int
-    """The survivors that changed any value of the model."""
+    changed_site_count: int | None
+    """The survivors that changed any value of the model. A private sum does not show it."""
     rarely_changed_tensors: tuple[str, ...]
     """The first few names of tensors that only one or two survivors changed."""
     magnitudes: tuple[float, ...] = field(default=(), repr=False, kw_only=True)
@@ -96,14 +97,19 @@ def plan_decoding(
             "would disclose their updates; check that the other sites' trainers return the trained "
             "model, or sign a lower min_changed_sites",
         )
-    rounding = plan_rounding(
-        base,
-        upload_format,
-        totals,
-        policy,
-        survivor_positions=survivor_positions,
-        has_slow_downloads=has_slow_downloads,
-    )
+    if scale := upload_format.private_scale:
+        # The trailers are equal at all sites, and the clip norm bounds every change.
+        totals = replace(totals, magnitudes=(scale.clip_norm,) * len(base.tensors))
+        rounding = plan_private_rounding(base, upload_format, scale, survivor_positions)
+    else:
+        rounding = plan_rounding(
+            base,
+            upload_format,
+            totals,
+            policy,
+            survivor_positions=survivor_positions,
+            has_slow_downloads=has_slow_downloads,
+        )
     if names := rounding.coarse_tensor_names:
         return DecodingFailure(
             AbortReason.MISSED_FLOOR,
@@ -212,6 +218,7 @@ class VersionDecoder:
         totals = self._totals
         if sum(block.checksum for block in blocks) % CHECKSUM_PRIME != totals.vector_checksum:
             return CHECKSUM_FAILURE
+        is_private = self._format.private_scale is not None
         rare_names = tuple(
             tensor.name
             for tensor, count in zip(self._base.tensors, totals.changed_site_counts, strict=True)
@@ -220,9 +227,9 @@ class VersionDecoder:
         return DecodedVersion(
             error_bounds=self._rounding.error_bounds,
             metrics={name: _round_metric(mean) for name, mean in totals.metrics.items()},
-            changed_site_count=totals.changed_site_count,
+            changed_site_count=None if is_private else totals.changed_site_count,
             rarely_changed_tensors=rare_names[:_MAX_LISTED_NAME_COUNT],
-            magnitudes=totals.magnitudes,
+            magnitudes=() if is_private else totals.magnitudes,
             server_step=self._optimizer.step if self._optimizer else None,
         )
 

@@ -12,12 +12,20 @@ from xxhash import xxh3_128
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.kernel import SEED_BYTES, get_packed_size
+from secagg.protocol.privacy.scale import PrivateScale
 from secagg.protocol.settings import MAX_METRIC_COUNT
 from secagg.protocol.sharing.shares import get_upload_bundle_size
 from secagg.protocol.vector.model import BLOCK_VALUES, Model, Segment
 from secagg.protocol.vector.noise import Noise, compute_noise
 from secagg.protocol.vector.trailer import TrailerFormat
-from secagg.protocol.wire import Document, compute_digest, decode, list_positions, unpack_flags
+from secagg.protocol.wire import (
+    Document,
+    compute_digest,
+    decode,
+    list_positions,
+    pack_positions,
+    unpack_flags,
+)
 
 MIN_STEP, MAX_STEP = 2.0**-1074, 2.0**1000
 WORD_BITS = 32
@@ -54,6 +62,24 @@ class Encoding(Document, frozen=True, kw_only=True):
     """Of the key that scales the weights of `metric_names`."""
 
 
+def create_private_encoding(scale: PrivateScale, base_model: Model, sample_size: int) -> Encoding:
+    """Return the only plan that a private run accepts. It omits the integer tensors."""
+    tensors, segments = base_model.tensors, base_model.segments
+    float_indexes = [index for index, tensor in enumerate(tensors) if not tensor.is_integer]
+    float_segments = (
+        index for index, item in enumerate(segments) if not tensors[item.tensor_index].is_integer
+    )
+    return Encoding(
+        steps=(scale.step,) * len(tensors),
+        widths=bytes(0 if tensor.is_integer else WORD_BITS for tensor in tensors),
+        segments=pack_positions(float_segments, len(segments)),
+        nonnegative_tensors=pack_positions((), len(tensors)),
+        narrow_tensors=pack_positions(float_indexes, len(tensors)),
+        narrow_positions=pack_positions(range(sample_size), sample_size),
+        dropped_bits=scale.dropped_bits,
+    )
+
+
 def estimate_upload_size(parameter_count: int, *, is_narrow: bool) -> int:
     """Return the typical bytes of an upload's vector, for use before the encoding is known."""
     return get_packed_size(parameter_count, _TYPICAL_NARROW_WIDTH if is_narrow else _TYPICAL_WIDTH)
@@ -87,7 +113,11 @@ class UploadFormat:
         self.encoding_digest = compute_digest(encoded_encoding)
         self.run, self.sample_size = context.digest, context.size
         tensor_count = len(base_model.tensors)
-        _validate_encoding(encoding, tensor_count)
+        self.private_scale = PrivateScale.from_policy(context.policy, base_model.parameter_count)
+        if self.private_scale is None:
+            _validate_encoding(encoding, tensor_count)
+        elif encoding != create_private_encoding(self.private_scale, base_model, context.size):
+            raise ProtocolError("encoding is not the one that the signed privacy settings fix")
         self.narrow_flags: list[bool] = unpack_flags(encoding.narrow_tensors, tensor_count).tolist()
         self.nonnegative_flags: list[bool] = unpack_flags(
             encoding.nonnegative_tensors, tensor_count

@@ -10,6 +10,7 @@ import threading
 from collections.abc import Callable
 
 from secagg.protocol.kernel import CHECKSUM_PRIME, pack_words
+from secagg.protocol.privacy.quantization import PrivateQuantizer
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import BLOCK_VALUES, Model
@@ -35,8 +36,10 @@ class MaskedUpload:
         create_ending: Callable[[int], bytes],
         private_seed: bytes,
     ) -> None:
-        self._quantizer = Quantizer(
-            upload_format, position, base_model, update, seeds, private_seed
+        self._quantizer = (
+            PrivateQuantizer(upload_format, scale, base_model, update, seeds, private_seed)
+            if (scale := upload_format.private_scale)
+            else Quantizer(upload_format, position, base_model, update, seeds, private_seed)
         )
         self.size = upload_format.get_upload_size(position)
         self._lock = threading.Lock()

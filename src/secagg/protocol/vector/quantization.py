@@ -88,7 +88,7 @@ class Quantizer:
         for segment in segments:
             part = segment.get_slice(start)
             if dropped_bits and upload_format.narrow_flags[segment.tensor_index]:
-                _round_away_bits(words[part], integers[part], dropped_bits)
+                round_away_bits(words[part], integers[part], dropped_bits)
             high_words += self._mask_high_words(segment, integers[part])
         checksum = compute_checksum(integers, start, upload_format.checksum_seed)
         return words, np.concatenate([words[:0], *high_words]), checksum
@@ -148,7 +148,7 @@ class Quantizer:
         return high_words
 
 
-def _round_away_bits(words: Words, integers: NDArray[np.int64], bit_count: int) -> None:
+def round_away_bits(words: Words, integers: NDArray[np.int64], bit_count: int) -> None:
     """Round `words` for the packer's shift, and add the same rounding error to `integers`."""
     half = 1 << bit_count - 1
     for low, high in split_range(len(words), _TILE_VALUES):

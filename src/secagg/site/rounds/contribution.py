@@ -32,6 +32,7 @@ from secagg.site.observer import SiteObserver
 from secagg.site.rounds import base_records
 from secagg.site.rounds.audit import AuditLog
 from secagg.site.rounds.guard import Guard
+from secagg.site.rounds.privacy_budget import PrivacyBudget
 from secagg.site.rounds.uploads import UploadTransfer, keep_connection_open
 from secagg.site.trainers.update_source import TrainingResult, UpdateSource
 
@@ -48,6 +49,7 @@ class SiteServices:
     fingerprint_secret: bytes
     connection: JobConnection
     guard: Guard
+    privacy_budget: PrivacyBudget
     audit_log: AuditLog
     updates: UpdateSource
     link: Link
@@ -151,7 +153,8 @@ class Contribution:
         return Withdrawal(self._run, WithdrawalReason.OUTLIER, error.size)
 
     async def _report_when_trained(self, request: ReportRequest) -> WithdrawalReason:
-        site = self._site
+        site, policy = self._site, self._participant.context.policy
+        site.privacy_budget.require_budget(policy)
         record = base_records.get_record(site.guard.state.base_records, self._base)
         # An opened vector may hold the result. Only the members that revealed it have a record.
         if not request.requires_same_result and not record.sums:
@@ -160,7 +163,9 @@ class Contribution:
         if isinstance(result := await asyncio.shield(self._training), WithdrawalReason):
             return result
         fingerprint = base_records.compute_update_fingerprint(site.fingerprint_secret, *result)
-        if request.requires_same_result and record.update_fingerprint not in (None, fingerprint):
+        # A private sum has new noise, and a withdrawal would tell something about the result.
+        requires_same_result = request.requires_same_result and not policy.is_private
+        if requires_same_result and record.update_fingerprint not in (None, fingerprint):
             logger.error(
                 "site %s stays out of the sum: an earlier sum on this base holds another "
                 "result of its trainer, and the two sums would show the difference",
@@ -181,7 +186,10 @@ class Contribution:
         await keep_connection_open(site.connection)
 
     async def _upload_update(self, request: UploadRequest) -> WithdrawalReason:
-        site = self._site
+        site, policy = self._site, self._participant.context.policy
+        if policy.is_private:
+            await asyncio.to_thread(site.privacy_budget.charge_upload, policy)
+            site.connection.changed.notify()
         upload = await asyncio.get_running_loop().run_in_executor(
             site.executor, self._participant.create_upload
         )

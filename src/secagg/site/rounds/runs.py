@@ -41,6 +41,7 @@ from secagg.site.rounds.audit import AuditLog
 from secagg.site.rounds.committee import CommitteeDuty
 from secagg.site.rounds.contribution import Contribution, ContributionRequest, SiteServices
 from secagg.site.rounds.guard import Guard
+from secagg.site.rounds.privacy_budget import PrivacyBudget
 from secagg.site.rounds.revoked_keys import reject_revoked_keys
 from secagg.site.trainers.update_source import UpdateSource
 
@@ -93,11 +94,13 @@ class RunHandler:
         self._audit_log = AuditLog(directory.get_job_directory(connection.job) / "audit.jsonl")
         self._connection, self._guard, self._versions = connection, guard, versions
         self._updates, self._link = updates, link
+        self.privacy_budget = PrivacyBudget(directory.data_directory)
         self._services = SiteServices(
             self._config.name,
             self._identity_key.private_bytes_raw(),
             connection,
             guard,
+            self.privacy_budget,
             self._audit_log,
             updates,
             link,

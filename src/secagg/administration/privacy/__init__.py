@@ -1,0 +1,1 @@
+"""The accounting of differential privacy, for the authority and for reports."""
