@@ -52,8 +52,15 @@ ACCEPTED_VALUES = {
     "evaluate_every": ["1", "10", "never"],
     "evaluation_accepts_disclosure": ["true", "false"],
     "trainer_version": ["1.10", "2", "V1.0", "true", "é", "any"],
+    "dp_clip_norm": ["1e-30", "1e30"],
+    "dp_noise_multiplier": ["0.1", "100"],
+    "dp_max_epsilon": ["0.5", "10000"],
+    "dp_delta": ["1e-15", "0.01", "auto"],
+    "dp_weight_cap": ["1", str(MAX_SAMPLE_COUNT), "off"],
     "worker_count": ["1", "auto"],
 }
+PRIVACY_VALUES = {"dp_clip_norm": "1", "dp_noise_multiplier": "20", "dp_max_epsilon": "1000"}
+"""A privacy key is valid only beside these."""
 
 
 @pytest.fixture
@@ -69,8 +76,9 @@ def authority(federation):
 @pytest.mark.parametrize("key", SETTING_KEYS)
 def test_every_accepted_setting_is_read_back(tmp_path, authority, key):
     for index, text in enumerate(ACCEPTED_VALUES[key]):
-        values = parse_settings({key: text})
-        created = create_small_federation(tmp_path / str(index), settings={key: text})
+        texts = (PRIVACY_VALUES if key.startswith("dp_") else {}) | {key: text}
+        values = parse_settings(texts)
+        created = create_small_federation(tmp_path / str(index), settings=texts)
         [node] = created.node_directories
         settings = wire.decode(node.genesis_path.read_bytes(), Genesis).settings
         records = (settings, read_authority_state(created.authority_path).policy, node.config)

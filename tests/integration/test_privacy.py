@@ -6,10 +6,9 @@ import numpy as np
 import pytest
 
 import secagg
-from secagg.protocol.operations import Exclusion
 from tests.integration.base_case import get_update
 from tests.integration.test_jobs import JOB, TRAINERS, create_job, get_status
-from tests.support.commands import read_error_output, read_json_output, run_command
+from tests.support.commands import read_json_output, run_command
 from tests.support.replica_group import wait_until
 
 VALUE_COUNT = 200_000
@@ -39,7 +38,10 @@ def test_versions_have_the_promised_variance_with_dropouts_and_a_failover(create
     deployment.stop_sites("site-6")
     deployment.wait_for_version(2)
 
-    client, rows = secagg.Client(deployment.path), read_json_output("model", "list", deployment.path)
+    client, rows = (
+        secagg.Client(deployment.path),
+        read_json_output("model", "list", deployment.path),
+    )
     settings = read_json_output("settings", "show", deployment.path)
     honest_count = settings["min_survivors"] - settings["max_colluding_sites"]
     assert [len(row["survivors"]) for row in rows] == [0, 6, 5]

@@ -40,6 +40,11 @@ POLICY_KEYS = (
     "evaluate_every",
     "evaluation_accepts_disclosure",
     "trainer_version",
+    "dp_clip_norm",
+    "dp_noise_multiplier",
+    "dp_max_epsilon",
+    "dp_delta",
+    "dp_weight_cap",
 )
 
 _METRIC_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_./@-]{0,63}")
@@ -126,6 +131,11 @@ _RULES = {
     "evaluate_every": _create_number_rule(int, 1, 10**9, "never"),
     "evaluation_accepts_disclosure": _BOOLEAN_RULE,
     "trainer_version": _Rule(f"{TRAINER_VERSION_RULE}, or any", _parse_trainer_version, "any"),
+    "dp_clip_norm": _create_number_rule(float, 1e-30, 1e30, "off"),
+    "dp_noise_multiplier": _create_number_rule(float, 0.1, 100, "off"),
+    "dp_max_epsilon": _create_number_rule(float, 0.01, 10_000, "off"),
+    "dp_delta": _create_number_rule(float, 1e-15, 0.01, "auto"),
+    "dp_weight_cap": _create_number_rule(int, 1, MAX_SAMPLE_COUNT, "off"),
     "worker_count": _create_number_rule(int, 1, MAX_WORKER_COUNT, "auto"),
 }
 

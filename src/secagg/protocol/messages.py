@@ -67,6 +67,7 @@ class WithdrawalReason(StrEnum):
     REFUSED_REQUEST = "refused_request"
     FROZEN_PART_PENDING = "frozen_part_pending"
     CLOSED = "closed"
+    PRIVACY_BUDGET = "privacy_budget"
     WRONG_TRAINER_VERSION = "wrong_trainer_version"
 
 
@@ -246,6 +247,8 @@ class Report(Message, frozen=True, kw_only=True):
     """Latency or load may explain the measured rates, so they do not justify less accuracy."""
     certificate_expires_at: Annotated[int, msgspec.Meta(ge=0, le=2**36)] | None = None
     """Unix seconds. None until the site's certificate is in its warning period."""
+    spent_rho: Annotated[float, msgspec.Meta(ge=0, le=1e18)] = 0.0
+    """What the site's private uploads have cost; see `privacy/spending.py`."""
     process_ids: ProcessIds = ()
     """Those of the latest `Status`."""
     signed_incarnation: SignedIncarnation = b""

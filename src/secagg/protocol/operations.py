@@ -63,6 +63,8 @@ class Exclusion(StrEnum):
     """The site was drawn to fill the sample while it was still downloading the frozen part."""
     CLOSED = "closed"
     """Likewise, while its window of `--available` did not cover the attempt. This is no failure."""
+    PRIVACY_BUDGET = "privacy_budget"
+    """Another upload would exceed the policy's `dp_max_epsilon`."""
     WRONG_TRAINER_VERSION = "wrong_trainer_version"
     """Likewise, although it does not state the policy's `trainer_version`."""
     BAD_SHARES = "bad_shares"

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from secagg.administration.privacy.policy import add_privacy
 from secagg.administration.settings import POLICY_KEYS
 from secagg.errors import ConfigurationError
 from secagg.protocol.membership import DEFAULT_MIN_CHANGED_SITES, Policy
@@ -67,7 +68,7 @@ def derive_policy(
     if len(organizations) >= sample_size:
         while sum(min(count, organization_cap) for count in site_counts) < sample_size:
             organization_cap += 1
-    return Policy(
+    policy = Policy(
         federation_id,
         serial,
         genesis_digest,
@@ -89,6 +90,7 @@ def derive_policy(
         evaluation_accepts_disclosure=values.get("evaluation_accepts_disclosure", False),
         trainer_version=values.get("trainer_version"),
     )
+    return add_privacy(policy, values)
 
 
 def infer_policy_values(
@@ -139,6 +141,8 @@ def list_policy_notes(policy: Policy, organizations: Sequence[str]) -> list[str]
             "Scheduled evaluations count every site, so two of them that differ by one site can "
             "give its values."
         )
+    if policy.is_private and policy.evaluate_every:
+        notes.append("The evaluations of evaluate_every are exact, and no epsilon covers them.")
     if policy.min_survivors == policy.sample_size:
         notes.append(
             f"min_survivors equals sample_size={policy.sample_size}, "

@@ -76,6 +76,8 @@ REMEDY_BY_EXCLUSION = {
     Exclusion.FROZEN_PART_PENDING: "wait until these sites have downloaded the frozen part; their "
     "logs show the progress",
     Exclusion.CLOSED: "wait until these sites open, or widen their `--available` windows",
+    Exclusion.PRIVACY_BUDGET: "see `secagg privacy report`; only the authority can sign a larger "
+    "dp_max_epsilon",
     Exclusion.WRONG_TRAINER_VERSION: "deploy that trainer at these sites, and restart them with "
     "`--trainer-version`",
     Exclusion.BAD_SHARES: "check the memory and the software of these sites",

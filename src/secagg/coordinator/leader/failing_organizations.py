@@ -16,6 +16,7 @@ _IGNORED_EXCLUSIONS = (
     Exclusion.DUPLICATE_IDENTITY,
     Exclusion.FROZEN_PART_PENDING,
     Exclusion.CLOSED,
+    Exclusion.PRIVACY_BUDGET,
     Exclusion.WRONG_TRAINER_VERSION,
 )
 """Dropouts, retries and closed sites are routine, and the others are problems of their own."""

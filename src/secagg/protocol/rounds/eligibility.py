@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from secagg.protocol.messages import Report
 from secagg.protocol.operations import Exclusion
+from secagg.protocol.privacy.spending import is_budget_spent
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.trainer_version import matches_trainer_version
@@ -21,6 +22,7 @@ _CONDITIONS = {
     Exclusion.AHEAD_OF_CLUSTER: "accept the newest version",
     Exclusion.CLOSED: "are open for a whole round",
     Exclusion.WRONG_TRAINER_VERSION: "state the required trainer_version",
+    Exclusion.PRIVACY_BUDGET: "have privacy budget left",
     Exclusion.FROZEN_PART_PENDING: "have downloaded the frozen part",
 }
 
@@ -40,6 +42,7 @@ def has_other_eligibility(report: Report, previous: Report | None) -> bool:
     return (
         report.frozen_digest != previous.frozen_digest
         or report.refuses_head != previous.refuses_head
+        or report.spent_rho != previous.spent_rho
         or report.closes_at != previous.closes_at
         or report.trainer_version != previous.trainer_version
     )
@@ -54,6 +57,8 @@ def find_ineligibility(report: Report, view: StateView, opens_at: float) -> Excl
         return Exclusion.AHEAD_OF_CLUSTER
     if not matches_trainer_version(view.policy.trainer_version, report.trainer_version):
         return Exclusion.WRONG_TRAINER_VERSION
+    if is_budget_spent(view.policy, report.spent_rho):
+        return Exclusion.PRIVACY_BUDGET
     ends_at = opens_at + view.state.settings.round_seconds
     if report.closes_at is not None and report.closes_at < ends_at:
         return Exclusion.CLOSED

@@ -32,7 +32,7 @@ from secagg.site.observer import SiteObserver
 from secagg.site.rounds import base_records
 from secagg.site.rounds.audit import AuditLog
 from secagg.site.rounds.guard import Guard
-from secagg.site.rounds.privacy_budget import PrivacyBudget
+from secagg.site.rounds.privacy_budget import BudgetSpentError, PrivacyBudget
 from secagg.site.rounds.uploads import UploadTransfer, keep_connection_open
 from secagg.site.trainers.update_source import TrainingResult, UpdateSource
 
@@ -132,6 +132,9 @@ class Contribution:
             withdrawal = Withdrawal(self._run, await step())
         except OutlierError as error:
             withdrawal = self._withdraw_outlier(error)
+        except BudgetSpentError as error:
+            logger.warning("site %s stays out of the sum: %s", site_id, error)
+            withdrawal = Withdrawal(self._run, WithdrawalReason.PRIVACY_BUDGET)
         except UnencodableUpdateError as error:
             logger.error("site %s stays out of the sum: %s", site_id, error)
             withdrawal = Withdrawal(self._run, WithdrawalReason.TRAINING_FAILED)
