@@ -233,10 +233,10 @@ class StateView:
         model = state.base_manifest.model
         self._base_model: Model | None = None
         if (data := blobs.get(model.digest)) is not None:
-            is_parsed = previous is not None and previous.blobs.get(model.digest) is data
-            self._base_model = (
-                previous.base_model if previous and is_parsed else Model(data, model.size)
-            )
+            parsed = previous._base_model if previous else None
+            is_parsed = previous is not None and previous._base_data is data
+            self._base_model = parsed if is_parsed else Model(data, model.size)
+        self._base_data: BytesLike | None = data
         self.next_sample = frozenset(unpack_indexes(state.next_sample or b""))
         self.run: RunView | None = None
         if (attempt := state.attempt) is not None and self.has_model:
