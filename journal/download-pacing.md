@@ -65,3 +65,32 @@ That run led to three more changes, which were measured only on smaller scenario
 | An upload starts only if it brings the reserved rate nearer to the target. Five fast ones had reserved 125% of it. | The same: 0.89 to 0.75 Gbps, or 2.25 for three nodes |
 
 A later end of the paced uploads, at 80% instead of 75% of the slowest, lowered the fluid model's peak by 5%, but lengthened a nearly saturated node's phase by 2.6 s.
+
+## Sites that have never trained
+
+Two faults remained, and both concern these sites. Their whole models made the peak of rounds 2 and 3, 5.0 and 4.3 Gbps at e0a76cee. And one that trains far longer than any
+known site could wait for up to 105 s, and lose its first round. In 0.3.0 it only queued for bandwidth: 40 GB took between 31 s, at that release's peak rate, and 60 s.
+
+| Option | Verdict |
+| --- | --- |
+| They never wait | The peak of 0.3.0 |
+| They wait for a bounded time | 32 GB in 48 s are 5.3 Gbps. |
+| The attempt's deadline moves for a site that has waited | It would delay a cadence, and change the state machine. |
+| Every fast site prefetches | 16 GB more in every round, for ever |
+| **Only they prefetch, and their deltas go first** | Chosen. It costs each site one more delta in its life. |
+
+Such a site fetches the head at a random time between 22 and 55% of `round_seconds` after its announcement. That needs no message. In the main job the sampled sites' downloads
+have ended by then, and a short round ends before it, so nothing is fetched twice where no slow link causes pacing. With a cadence, the head is often the attempt's base already.
+
+At the opening, their deltas end within 8% of `round_seconds`, the slower links first, and at no less than 82 MB/s for each node. The fluid model, six seeds:
+
+| Sites that have trained | 10 s peak, Gbps | Last delta ends at 20; 100; 1,000 Mbps, s |
+| --- | --- | --- |
+| 25%, as in round 2 | 2.3 to 2.4 | 25; 42; 48 |
+| 44% | 2.2 to 2.3 | 25; 35; 39 |
+| 58% | 2.2 to 2.3 | 25; 27; 31 |
+
+A whole model takes a 20 Mbps link 32 s without any wait. In a sample of 20, no such site waits longer than 3 s. With 90 MB/s and in order of arrival, the peak was 2.5 to 2.65.
+
+This is not a proof that every site of 0.3.0 counts. In round 2 of the main job, a fast link may get its model up to about 17 s later than the earliest time at which that release's queue could have ended.
+A site that had no time to prefetch needs the whole model within the same 48 s, which raises the peak instead.
