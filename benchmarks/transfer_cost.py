@@ -6,6 +6,7 @@ To compare two commits on a busy machine, run both at once with the same `--proc
 """
 
 import argparse
+import asyncio
 import contextlib
 import multiprocessing
 import os
@@ -28,12 +29,14 @@ from tests.support.federations import create_small_federation
 
 CASES = (("PUT", 20, 40), ("PUT", 5, 80), ("GET", 100, 10), ("GET", 20, 40))
 """The method, the Mbps of each client and the number of clients."""
+MIN_MEMORY_MBPS = 10
 STEP_SECONDS = 0.04
 SEGMENT_BYTES = 12_000
 CHUNK_SECONDS = 1.5
 
 
-def run_server(node, blob_size: int, processor: int | None) -> None:
+def run_server(node, seconds: float, processor: int | None) -> None:
+    blob_size = int(max(mbps for _, mbps, _ in CASES) * 1e6 / 8 * seconds)
     if processor is not None:
         os.sched_setaffinity(0, {processor})
     store = BlobStore(node.path / "benchmark")
@@ -44,8 +47,9 @@ def run_server(node, blob_size: int, processor: int | None) -> None:
 
     async def receive_upload(request):
         async with contextlib.aclosing(iterate_body(request, CHUNK_SECONDS)) as chunks:
-            async for chunk in chunks:
-                del chunk
+            async for _ in chunks:
+                if request.content_length < MIN_MEMORY_MBPS * 1e6 / 8 * seconds:
+                    await asyncio.sleep(0)  # A slow upload's write to its file suspends too.
         return web.Response()
 
     endpoint, credentials = (
@@ -77,13 +81,12 @@ def main() -> None:
     parser.add_argument("--processor", type=int)
     arguments = parser.parse_args()
     step_count = int(arguments.seconds / STEP_SECONDS)
-    blob_size = int(max(mbps for _, mbps, _ in CASES) * 1e6 / 8 * arguments.seconds)
     with tempfile.TemporaryDirectory() as directory:
         federation = create_small_federation(Path(directory))
         node = federation.node_directories[0]
         context = create_client_context(federation.operator_directory)
         server = multiprocessing.get_context("fork").Process(
-            target=run_server, args=(node, blob_size, arguments.processor), daemon=True
+            target=run_server, args=(node, arguments.seconds, arguments.processor), daemon=True
         )
         server.start()
         process = psutil.Process(server.pid)

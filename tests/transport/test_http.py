@@ -307,6 +307,27 @@ def test_iterated_body_is_exact_and_the_next_request_succeeds(run_scenario, size
     run_scenario(recorder.receive_body, scenario)
 
 
+def test_chunk_keeps_its_bytes_while_other_bodies_arrive_and_no_buffer_remains(run_scenario):
+    bodies = [random.Random(seed).randbytes(9 * 2**20) for seed in range(4)]
+    transports = []
+
+    async def echo_slowly(request):
+        transports.append(request.transport)
+        received = bytearray()
+        async with contextlib.aclosing(iterate_body(request, 0.05)) as chunks:
+            async for chunk in chunks:
+                await asyncio.sleep(0.02)
+                received += chunk
+        return web.Response(body=bytes(received))
+
+    async def scenario(client, endpoint):
+        requests = (client.request(endpoint, "POST", "/", body=body) for body in bodies)
+        assert await asyncio.gather(*requests) == bodies
+        assert not transports[0]._shared.free_chunk_buffers
+
+    run_scenario(echo_slowly, scenario)
+
+
 def test_bytes_of_a_stalled_body_are_yielded(run_scenario):
     recorder, size = BodyRecorder(), 2**20 + 5
 

@@ -13,9 +13,6 @@ from secagg.transport.tls_server import TlsTransport
 
 _MIN_BYPASSED_BYTES = 2**20
 """A bypass costs the client a new connection, which a smaller body would not repay."""
-_CHUNK_BYTES = 4 * 2**20 - 2**16
-"""Each chunk costs a wake-up, and its consumer a switch of threads. From 4 MiB on, the allocator
-would map new pages for each."""
 _IS_PARSER_BYPASSED = web.RequestKey("is_parser_bypassed", bool)
 
 
@@ -29,7 +26,7 @@ async def close_after_bypass(request: web.Request, response: web.StreamResponse)
 async def iterate_body(
     request: web.Request, interval_seconds: float
 ) -> AsyncGenerator[BytesLike, None]:
-    """Yield the body in chunks. The caller must close the generator.
+    """Yield the body in chunks, each valid until the next. The caller must close the generator.
 
     A large body bypasses aiohttp's parser and its copies. The bytes of an incomplete chunk then
     wait in the socket until a multiple of `interval_seconds`, at most 1.5 intervals, so that all
@@ -54,9 +51,8 @@ async def iterate_body(
             delay_seconds = get_aligned_delay(interval_seconds)
             if delay_seconds < interval_seconds / 2:  # A fast body then still fills its chunk.
                 delay_seconds += interval_seconds
-            size = min(remaining_size, _CHUNK_BYTES)
-            # The connection closes after the response, so any bytes behind the body are dropped.
-            if data := (await transport.receive_chunk(size, delay_seconds))[:remaining_size]:
-                remaining_size -= len(data)
-                yield data
-            del data  # The next chunk of any body can then reuse its memory.
+            async with transport.receive_chunk(remaining_size, delay_seconds) as records:
+                # The connection closes after the response, so any bytes behind the body are lost.
+                if data := records[:remaining_size]:
+                    remaining_size -= len(data)
+                    yield data

@@ -15,7 +15,7 @@ import os
 import resource
 import socket
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
@@ -34,6 +34,8 @@ from secagg.transport.traffic import server_traffic
 
 logger = logging.getLogger(__name__)
 
+MAX_CHUNK_BYTES = 4 * 2**20
+"""Each chunk costs a wake-up, and its consumer perhaps a switch of threads."""
 _READ_BYTES = 15 * RECORD_BYTES
 _HIGH_WATER_BYTES = 2**16
 _HANDSHAKE_SECONDS = 30.0
@@ -51,6 +53,10 @@ class _ListenerState:
     read_buffer: memoryview = field(
         default_factory=lambda: allocate_buffer(_READ_BYTES + RECORD_BYTES)
     )
+    free_chunk_buffers: list[memoryview] = field(default_factory=list)
+    """The most recently used last. The allocator would return their pages after each use."""
+    bypass_count: int = 0
+    """The connections that receive chunks, which bound the number of free buffers."""
 
 
 class TlsTransport(asyncio.Transport):
@@ -87,7 +93,7 @@ class TlsTransport(asyncio.Transport):
         self._tls.set_accept_state()
         self._timer = self._loop.call_later(_HANDSHAKE_SECONDS, self.abort)
         self._loop.add_reader(self._descriptor, self._continue_handshake)
-        self._handshakes, self._read_buffer = shared.handshakes, shared.read_buffer
+        self._shared = shared
 
     def _continue_handshake(self) -> None:
         self._loop.remove_writer(self._descriptor)
@@ -103,7 +109,7 @@ class TlsTransport(asyncio.Transport):
             self.abort()
             return
         self._timer.cancel()
-        del self._handshakes[self]
+        del self._shared.handshakes[self]
         # A handshake can succeed on a reset socket, whose poll uvloop is about to drop.
         self._loop.remove_reader(self._descriptor)
         if (certificate := self._tls.get_peer_certificate()) is not None:
@@ -123,7 +129,7 @@ class TlsTransport(asyncio.Transport):
 
     def _read_records(self) -> None:
         """The buffer has room for whole records, so OpenSSL keeps nothing that epoll cannot see."""
-        buffer = self._read_buffer
+        buffer = self._shared.read_buffer
         size, failure = decrypt_records(self._tls, buffer, _READ_BYTES)
         server_traffic.received_bytes += size
         # A read reports a reset only after the last record, and this call may be the last.
@@ -148,30 +154,39 @@ class TlsTransport(asyncio.Transport):
     def bypass_protocol(self) -> Iterator[None]:
         """Bytes go to `receive_chunk` instead. The protocol must not resume reading meanwhile."""
         self.pause_reading()
+        self._shared.bypass_count += 1
         try:
             yield
         finally:
+            self._shared.bypass_count -= 1
+            del self._shared.free_chunk_buffers[: -self._shared.bypass_count or None]
             if not self._is_closed:
                 self._set_low_water_size(1)
                 self.resume_reading()
 
-    async def receive_chunk(self, size: int, timeout_seconds: float) -> memoryview:
-        """Return `size` bytes or up to a record more, or fewer after a timeout or a failure.
+    @contextlib.asynccontextmanager
+    async def receive_chunk(self, size: int, timeout_seconds: float) -> AsyncIterator[memoryview]:
+        """Yield the records up to `size` or `MAX_CHUNK_BYTES` bytes, or fewer after a timeout.
 
-        The bytes wait in the socket, so that all connections reuse memory that is still cached.
-        The bytes before a failure are returned before the protocol learns of it.
+        The bytes wait in the socket, so that all connections reuse a buffer that is still cached.
+        The bytes before a failure are yielded before the protocol learns of it.
         """
+        size = min(size, MAX_CHUNK_BYTES)
         if not self._is_closing:
             # OpenSSL may already hold most of a record, which the kernel no longer counts.
             await self._wait_for_bytes(size - MAX_RECORD_WIRE_BYTES, timeout_seconds)
         if self._is_closing:
             raise ConnectionResetError("the connection closed before the last byte")
-        buffer = allocate_buffer(size + RECORD_BYTES)
+        buffers = self._shared.free_chunk_buffers
+        buffer = buffers.pop() if buffers else allocate_buffer(MAX_CHUNK_BYTES + RECORD_BYTES)
         byte_count, failure = decrypt_records(self._tls, buffer, size)
         server_traffic.received_bytes += byte_count
         if failure is not None:
             self._finish_after_read(failure)
-        return buffer[:byte_count]
+        try:
+            yield buffer[:byte_count]
+        finally:
+            buffers.append(buffer)
 
     def _set_low_water_size(self, size: int) -> None:
         if size != self._low_water_size:
@@ -305,7 +320,7 @@ class TlsTransport(asyncio.Transport):
         self._unsent_size = 0
         self._unsent.clear()
         self._timer.cancel()
-        self._handshakes.pop(self, None)
+        self._shared.handshakes.pop(self, None)
         # pyOpenSSL leaves a failed write in the thread's error queue, where the next connection
         # that has no data to read would find it.
         Binding.lib.ERR_clear_error()

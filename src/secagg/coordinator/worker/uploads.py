@@ -107,4 +107,3 @@ class UploadHandlers:
                 self._validate_open_slot(upload)
                 await append_bytes(transfer.offset, chunk)
                 transfer.add_bytes(len(chunk))
-                del chunk  # The next chunk of any upload can then reuse its memory.
