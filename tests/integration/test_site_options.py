@@ -1,5 +1,6 @@
 """`--available`, `--max-mbps` and `--trainer-version`, on real nodes and site processes."""
 
+import sys
 import time
 
 import numpy as np
@@ -113,3 +114,28 @@ def test_check_warns_if_the_limited_link_cannot_carry_both_jobs(create_deploymen
     assert by_name["jobs"]["outcome"] == "warning"
     assert f"only 1 of default, {JOB} can sample this site at a time" in by_name["jobs"]["detail"]
     assert by_name["available"]["detail"].startswith("22:00-06:00; it is ")
+
+
+def test_python_api_passes_its_options_to_the_agent(create_deployment):
+    """The limit makes one link slow, and the leader then narrows that site's upload."""
+    model = {"weight": np.zeros(2**17, np.float32)}
+    deployment = create_deployment(
+        model=model, round_seconds=40, max_versions=1, trainer_version="1.10"
+    )
+    for site_id in deployment.site_ids:
+        path = deployment.get_site_directory(site_id).path
+        options = {"available": [format_window(-60, 120)]}
+        if site_id == deployment.site_ids[0]:
+            options["max_mbps"] = 0.55
+        program = (
+            f"import secagg, {TRAINERS} as module; "
+            f"secagg.Site({str(path)!r}, **{options!r}).run(module.train, trainer_version='1.10')"
+        )
+        deployment.start_site_command(site_id, [sys.executable, "-c", program])
+
+    deployment.start_training()
+
+    wait_for_version(deployment, "default", 1)
+    [record] = deployment.list_attempts()
+    assert record.survivor_count == 4
+    assert record.narrow_upload_bytes < record.upload_bytes
