@@ -109,7 +109,6 @@ class JobAgent:
             connection,
             self._link,
             frozen_cache,
-            observer,
             self._downloader.restart_refresh,
         )
         trainer_directory = job_directory.absolute() / TRAINER_DIRECTORY_NAME

@@ -7,6 +7,7 @@ import {
   formatCount,
   formatDuration,
   formatLabel,
+  formatQuantity,
   formatSites,
   formatValue,
   renderSection,

@@ -1,7 +1,7 @@
 """Downloads a file that no round waits for, in ranges that take a few seconds each.
 
 The node and the site start a range only when no transfer of a round waits. So the download resumes
-on any node, and holds no bandwidth for long.
+on any node, and holds no bandwidth for long. It pauses outside the site's available hours.
 """
 
 import asyncio
@@ -11,11 +11,11 @@ from collections.abc import Callable
 
 import aiohttp
 
-from secagg.concurrency import get_monotonic_time
+from secagg.concurrency import get_monotonic_time, run_until_first_returns
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import Endpoint
 from secagg.site.network.job_connection import JobConnection
-from secagg.site.network.link import Direction
+from secagg.site.network.link import Direction, Link
 from secagg.site.network.link_queue import PreemptedError
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -28,20 +28,29 @@ _range_locks: weakref.WeakKeyDictionary[Direction, asyncio.Lock] = weakref.WeakK
 
 
 class BackgroundDownloader:
-    def __init__(self, connection: JobConnection, downlink: Direction) -> None:
+    def __init__(self, connection: JobConnection, link: Link) -> None:
         self._connection = connection
-        self._downlink = downlink
+        self._downlink = link.download
+        self._clock = link.clock
         self.rate = 0
         """Of the last range, in bytes a second."""
 
     async def download_next_range(
-        self, path: str, size: int, get_offset: Callable[[], int], append: Callable[[bytes], None]
+        self,
+        get_path: Callable[[], str],
+        size: int,
+        get_offset: Callable[[], int],
+        append: Callable[[bytes], None],
     ) -> None:
         """Pass some of the file's bytes from `get_offset()` on to `append`, or none if busy."""
+        changed = self._connection.changed
+        await changed.wait_until(lambda: self._clock.is_open)
+        download = functools.partial(self._download_range, get_path, size, get_offset, append)
         try:
             async with _range_locks.setdefault(self._downlink, asyncio.Lock()):
-                await self._connection.call(
-                    functools.partial(self._download_range, path, size, get_offset, append)
+                await run_until_first_returns(
+                    self._connection.call(download),
+                    changed.wait_until(lambda: not self._clock.is_open),
                 )
         except PreemptedError:
             pass
@@ -52,7 +61,7 @@ class BackgroundDownloader:
 
     async def _download_range(
         self,
-        path: str,
+        get_path: Callable[[], str],
         file_size: int,
         get_offset: Callable[[], int],
         append: Callable[[bytes], None],
@@ -66,7 +75,7 @@ class BackgroundDownloader:
         async with self._connection.client.open_response(
             endpoint,
             "GET",
-            path,
+            get_path(),
             params={"rate": self.rate},
             headers={"Range": f"bytes={start}-{start + size - 1}"},
             timeout_seconds=max(10.0, 10 * self._connection.heartbeat_seconds),

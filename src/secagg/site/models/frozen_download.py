@@ -1,17 +1,14 @@
 """Fetches the frozen part of the next round's base, independently of versions and attempts.
 
-Until the site reports the part's digest, the leader neither draws it nor waits for it. The download
-consists of ranges that take a few seconds each, and a node starts each range only when no transfer
-of a round waits. So it resumes on any node, and holds no node's bandwidth for long.
+Until the site reports the part's digest, the leader neither draws it nor waits for it.
 """
 
 import asyncio
 import functools
 import logging
+import math
 from collections.abc import Callable
 from typing import NoReturn
-
-import aiohttp
 
 from secagg.concurrency import (
     get_monotonic_time,
@@ -21,21 +18,15 @@ from secagg.concurrency import (
 )
 from secagg.errors import ProtocolError
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import BlobRef
+from secagg.site.models.background_download import MIN_RANGE_BYTES, BackgroundDownloader
 from secagg.site.models.frozen_cache import FrozenCache, FrozenPart
 from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.link import Link
-from secagg.site.network.link_queue import PreemptedError
-from secagg.site.observer import SiteObserver
-from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
 
-_RANGE_SECONDS = 5.0
-_MIN_RANGE_BYTES = 2**20
-_MAX_RANGE_BYTES = 64 * 2**20
-_BUSY_RETRY_SECONDS = 0.05
 _PROGRESS_LOG_SECONDS = 60.0
 
 
@@ -45,15 +36,12 @@ class FrozenDownloader:
         connection: JobConnection,
         link: Link,
         cache: FrozenCache,
-        observer: SiteObserver,
         on_downloaded: Callable[[], None],
     ) -> None:
         """`on_downloaded` is called when a part that was incomplete has been verified."""
         self._connection = connection
-        self._downlink = link.download
-        self._clock = link.clock
+        self._downloader = BackgroundDownloader(connection, link)
         self._cache = cache
-        self._observer = observer
         self._on_downloaded = on_downloaded
         self._base: Manifest | None = None
         """The newest verified base, or None before the first one."""
@@ -61,9 +49,6 @@ class FrozenDownloader:
         self.held_part: FrozenPart | None = None
         self._is_loading = False
         """Whether the target's file may be complete, so that the wait for it is short."""
-        self._rate = 0
-        """Of the last range, in bytes a second."""
-        self._logged_at = 0.0
 
     @property
     def _target(self) -> BlobRef | None:
@@ -89,7 +74,7 @@ class FrozenDownloader:
         await changed.wait_until(is_decided)
         if self.held_blob != blob:
             missing_size = blob.size - self._cache.get_downloaded_size(blob)
-            if missing_size <= max(_MIN_RANGE_BYTES, self._rate * heartbeat_seconds):
+            if missing_size <= max(MIN_RANGE_BYTES, self._downloader.rate * heartbeat_seconds):
                 await changed.wait_until(lambda: self.held_blob == blob, heartbeat_seconds)
         return self.held_blob == blob
 
@@ -129,20 +114,20 @@ class FrozenDownloader:
     async def _fetch_part(self, blob: BlobRef) -> None:
         was_incomplete = self._cache.get_downloaded_size(blob) < blob.size
         self._set_loading(not was_incomplete)
-        self._logged_at = float("-inf")
-        while self._cache.get_downloaded_size(blob) < blob.size:
-            await self._connection.changed.wait_until(lambda: self._clock.is_open)
-            try:
-                await run_until_first_returns(
-                    self._connection.call(functools.partial(self._download_range, blob)),
-                    self._connection.changed.wait_until(lambda: not self._clock.is_open),
+        get_offset = functools.partial(self._cache.get_downloaded_size, blob)
+        append = functools.partial(self._cache.append_download, blob)
+        logged_at = -math.inf
+        while (offset := get_offset()) < blob.size:
+            if get_monotonic_time() > logged_at + _PROGRESS_LOG_SECONDS:
+                logged_at = get_monotonic_time()
+                logger.info(
+                    "downloading the model's frozen part, without which the site joins no round: "
+                    "%.1f of %.1f MB",
+                    offset / 1e6,
+                    blob.size / 1e6,
                 )
-            except PreemptedError:
-                continue
-            except RequestError as error:
-                if error.code is not ErrorCode.BUSY:
-                    raise
-                await asyncio.sleep(_BUSY_RETRY_SECONDS)
+            get_path = functools.partial(self._get_path, blob)
+            await self._downloader.download_next_range(get_path, blob.size, get_offset, append)
         try:
             self.held_part = await run_in_thread_to_completion(lambda: self._cache.load_part(blob))
         except ProtocolError:
@@ -155,39 +140,6 @@ class FrozenDownloader:
         self._set_loading(False)
         await self._connection.send_report()
 
-    async def _download_range(self, blob: BlobRef, endpoint: Endpoint) -> None:
+    def _get_path(self, blob: BlobRef) -> str:
         assert self._base is not None
-        start = self._cache.get_downloaded_size(blob)
-        size = min(max(int(self._rate * _RANGE_SECONDS), _MIN_RANGE_BYTES), _MAX_RANGE_BYTES)
-        if (size := min(size, blob.size - start)) <= 0:
-            return
-        await self._downlink.wait_for_turn(size, is_background=True)
-        if get_monotonic_time() > self._logged_at + _PROGRESS_LOG_SECONDS:
-            self._logged_at = get_monotonic_time()
-            logger.info(
-                "downloading the model's frozen part, without which the site joins no round: "
-                "%.1f of %.1f MB",
-                start / 1e6,
-                blob.size / 1e6,
-            )
-        async with self._connection.client.open_response(
-            endpoint,
-            "GET",
-            self._base.get_frozen_path(blob),
-            params={"rate": self._rate},
-            headers={"Range": f"bytes={start}-{start + size - 1}"},
-            timeout_seconds=max(10.0, 10 * self._connection.heartbeat_seconds),
-        ) as response:
-            if response.status != 206 or response.content_length != size:
-                raise ProtocolError(f"{endpoint.name} did not answer with the requested range")
-            started_at = get_monotonic_time()
-            await self._downlink.run_background_transfer(
-                size, self._store_body(blob, response.content)
-            )
-            self._rate = int(size / max(get_monotonic_time() - started_at, 1e-3))
-
-    async def _store_body(self, blob: BlobRef, body: aiohttp.StreamReader) -> None:
-        async for chunk in body.iter_any():
-            self._cache.append_download(blob, chunk)
-            self._downlink.add_bytes(len(chunk), is_background=True)
-            self._observer.on_transferred(downloaded_bytes=len(chunk))
+        return self._base.get_frozen_path(blob)

@@ -38,7 +38,7 @@ _MAX_DOWNLOAD_COUNT = 3
 class EvaluationModels:
     def __init__(self, job: JobAccess, job_directory: Path) -> None:
         self._connection = job.connection
-        self._downloader = BackgroundDownloader(job.connection, job.link.download)
+        self._downloader = BackgroundDownloader(job.connection, job.link)
         self._job_directory = job_directory
         self._stored_parts = DiskFrozenCache(job_directory / _FROZEN_DIRECTORY_NAME)
         self._frozen_part: FrozenPart | None = None
@@ -71,7 +71,7 @@ class EvaluationModels:
     ) -> None:
         path = f"/v1/tasks/files/{blob.digest.hex()}"
         while get_offset() < blob.size:
-            await self._downloader.download_next_range(path, blob.size, get_offset, append)
+            await self._downloader.download_next_range(lambda: path, blob.size, get_offset, append)
 
     async def _download_to_memory(self, blob: BlobRef) -> BytesLike:
         data = bytearray()

@@ -1,0 +1,201 @@
+"""Sums and evaluations as their users run them: real sites, functions and commands."""
+
+import contextlib
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from secagg import Client, save_model
+from secagg.administration.roster import RosterRow
+from secagg.errors import ConfigurationError, SecaggError
+from secagg.simulation.nodes.local_cluster import LocalCluster
+from tests.support.commands import COMMAND, read_error_output, read_json_output, run_command
+from tests.support.federations import create_small_federation
+from tests.support.replica_group import wait_until
+
+BASE = np.arange(700_000, dtype=np.float32) % 7
+"""The frozen part takes several ranges."""
+MODEL = {"weight": np.zeros(2), "base": BASE}
+SITE_SOURCE = """
+import pathlib, sys, time
+import numpy as np
+import secagg
+
+def get_number(context):
+    return int(context.site_id[-1])
+
+def train(model, context):
+    model["weight"] += 1
+    return secagg.TrainResult(model, 1)
+
+def describe(context):
+    number = get_number(context)
+    if context.config.get("overflow") == number:
+        return {"count": 0, "sales": 7.31e60}
+    if context.config.get("hang"):
+        pathlib.Path(f"hung-{number}").touch()
+        time.sleep(1000)
+    values = {"count": 2**63 + number, "sales": number / 4 if number > 1 else 0}
+    return dict(sorted(values.items(), reverse=number == 2))
+
+def evaluate(model, context):
+    number = get_number(context)
+    error = number * (model["weight"][0] + model["base"].sum(dtype=float))
+    ratios = {"error": secagg.Ratio(error, 2 * number), "none": secagg.Ratio(1, 0)}
+    return ratios | {"seen": context.version}
+
+if __name__ == "__main__":
+    trainer = train if sys.argv[2] == "train" else None
+    secagg.Site(sys.argv[1]).run(trainer, tasks={"describe": describe}, evaluator=evaluate)
+"""
+FUNCTION_OPTIONS = ["--task", "describe=store:describe", "--evaluator", "store:evaluate"]
+
+
+@pytest.fixture(scope="module")
+def federation(tmp_path_factory):
+    """Three of five sites train. Two sites use the Python API, one of them without a trainer."""
+    path = tmp_path_factory.mktemp("evaluation")
+    (path / "store.py").write_text(SITE_SOURCE)
+    settings = {"round_seconds": 120, "back_to_back": True, "max_versions": 14, "sample_size": 3}
+    federation = create_small_federation(
+        path / "federation", 5, model=MODEL, settings=settings, frozen_patterns=["base"]
+    )
+    sites = [federation.get_site_directory(site_id).path for site_id in federation.site_ids]
+    commands = [
+        [sys.executable, "store.py", sites[0], "train"],
+        [*COMMAND, "site", "run", sites[1], "--trainer", "store:train", *FUNCTION_OPTIONS],
+        [*COMMAND, "site", "run", sites[2], "--trainer", "store:train", *FUNCTION_OPTIONS],
+        [sys.executable, "store.py", sites[3], "evaluate"],
+        [*COMMAND, "site", "run", sites[4], *FUNCTION_OPTIONS],
+    ]
+    with LocalCluster(federation.path) as cluster, contextlib.ExitStack() as stack:
+        cluster.start_all_nodes()
+        for site, command in zip(sites, commands, strict=True):
+            log = stack.enter_context((site / "site.log").open("w"))
+            process = stack.enter_context(subprocess.Popen(command, cwd=path, stderr=log))
+            stack.callback(process.kill)
+        client = Client(federation.path, timeout_seconds=120)
+        wait_until(lambda: client.get_version().version == 14, "version 14 exists")
+        command = ("sum", federation.path, "--task", "describe")
+        wait_until(
+            lambda: run_command(*command, expected_exit_code=None).stdout, "all sites answer"
+        )
+        yield federation
+
+
+def get_error(weight, base=BASE):
+    return (weight + base.sum(dtype=float)) / 2
+
+
+def test_sum_is_exact_whatever_the_sites_types_and_key_order(federation):
+    result = Client(federation.path).sum("describe")
+
+    assert {name: array.item() for name, array in result.sums.items()} == {
+        "count": 5 * 2**63 + 15,
+        "sales": 3.5,
+    }
+    assert result.site_ids == list(federation.site_ids)
+
+
+def test_site_with_a_value_out_of_range_withdraws(federation):
+    client = Client(federation.path)
+
+    result = client.sum("describe", config={"overflow": np.int64(5)}, accepts_disclosure=True)
+    with pytest.raises(SecaggError, match="invalid value: site-5"):
+        client.sum("describe", config={"overflow": 5})
+
+    assert (result.sums["sales"], len(result.site_ids)) == (2.25, 4)
+    log = (federation.get_site_directory("site-5").path / "site.log").read_text()
+    assert "'sales' holds a value that is out of range" in log
+    assert "7.31" not in log
+
+
+def test_versions_tags_and_files_are_compared_in_one_sum(federation, tmp_path):
+    save_model(MODEL | {"weight": np.full(2, 0.5)}, same_base := tmp_path / "same.safetensors")
+    save_model(MODEL | {"base": 2 * BASE}, other_base := tmp_path / "other.safetensors")
+    run_command("model", "tag", federation.path, "production", 2)
+    cache_path = federation.get_site_directory("site-2").data_directory / "model"
+    cached_files = sorted(cache_path.iterdir())
+
+    evaluation = read_json_output(
+        *("evaluate", federation.path, "--version", 0, "--version", "production"),
+        *("--file", same_base, "--file", other_base),
+    )
+
+    assert evaluation["site_ids"] == list(federation.site_ids)
+    assert [(item["version"], item["metrics"]) for item in evaluation["models"]] == [
+        (0, {"error": get_error(0), "none": None, "seen": 0}),
+        (2, {"error": pytest.approx(get_error(2), abs=1e-4), "none": None, "seen": 10}),
+        (None, {"error": get_error(0.5), "none": None, "seen": pytest.approx(70, abs=5)}),
+        (None, {"error": get_error(0, 2 * BASE), "none": None, "seen": pytest.approx(70, abs=5)}),
+    ]
+    assert evaluation in read_json_output("evaluations", federation.path / "sites/site-4")
+    assert "undefined" in run_command("evaluations", federation.path).stdout
+    assert sorted(cache_path.iterdir()) == cached_files
+
+
+@pytest.mark.parametrize(
+    ("arrays", "expected_message"),
+    [
+        (MODEL | {"weight": np.zeros(3)}, r"weight changes from float64 \[2\] to float64 \[3\]"),
+        (MODEL | {"base": BASE[:5]}, "base changes from"),
+        (MODEL | {"bias": np.zeros(1)}, "bias is added"),
+        ({"weight": np.zeros(2)}, "base is removed"),
+    ],
+)
+def test_candidate_with_another_layout_is_refused(federation, tmp_path, arrays, expected_message):
+    save_model(arrays, path := tmp_path / "candidate.safetensors")
+
+    with pytest.raises(ConfigurationError, match=expected_message):
+        Client(federation.path).evaluate(files=path)
+
+
+@pytest.mark.parametrize(
+    ("selection", "expected_message"),
+    [("99", "99"), ("-1", "-1"), ("staging", "'staging' does not exist"), ("other=1", "no job")],
+)
+def test_unknown_version_is_refused(federation, selection, expected_message):
+    assert expected_message in read_error_output(
+        "evaluate", federation.path, "--version", selection
+    )
+
+
+def test_training_and_scheduled_evaluations_continue_beside_a_hung_task(federation):
+    client = Client(federation.path)
+    command = [*COMMAND, "sum", federation.path, "--task", "describe", "--config", "hang=true"]
+    with subprocess.Popen([*command, "--task-timeout", "600"]) as process:
+        try:
+            wait_until(
+                lambda: len(list(federation.path.parent.glob("hung-*"))) == 5, "every task hangs"
+            )
+            run_command("settings", "set", federation.path, "evaluate_every=2", "max_versions=18")
+            wait_until(lambda: 18 in list_scheduled_errors(client), "version 18 is evaluated")
+            assert process.poll() is None
+        finally:
+            process.kill()
+
+    errors = list_scheduled_errors(client)
+    assert errors.keys() - {14} == {16, 18}
+    assert errors == {version: pytest.approx(get_error(version), abs=1e-3) for version in errors}
+
+
+def list_scheduled_errors(client):
+    models = [item.models[0] for item in client.list_evaluations() if item.is_scheduled]
+    return {item.version: item.metrics["error"] for item in models}
+
+
+def test_scheduled_evaluations_need_groups_or_the_authoritys_acceptance(tmp_path):
+    rows = [RosterRow(f"store-{index}", f"chain-{index % 2}") for index in range(4)]
+    settings = {"min_organizations": 2, "evaluate_every": 5}
+
+    with pytest.raises(ConfigurationError, match="set evaluation_accepts_disclosure=true"):
+        create_small_federation(tmp_path / "refused", rows=rows, settings=settings)
+    settings["evaluation_accepts_disclosure"] = "true"
+    federation = create_small_federation(tmp_path / "accepted", rows=rows, settings=settings)
+
+    assert any("can give its values" in note for note in federation.notes)
+    assert "complete fixed groups" in read_error_output(
+        "settings", "set", federation.path, "evaluation_accepts_disclosure=false"
+    )
