@@ -97,7 +97,9 @@ class TransferQueue:
         """Raise RequestError with the code BUSY if the site must ask again."""
         bisect.insort(self._requests, request, key=lambda item: item.priority)
         try:
-            self.start_transfers()
+            # Behind a request that waits, only the lack of disk space lets this one start first.
+            if request is self._requests[0] or request.is_urgent or self.is_waiting_for_disk:
+                self.start_transfers()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(timeout_seconds):
                     await request.has_started.wait()
