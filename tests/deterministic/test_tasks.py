@@ -162,6 +162,7 @@ def test_largest_task_yields_slow_uplinks_to_a_round_and_is_stored_in_several_co
 
         record = world.wait_for_record(world.submit_task())
 
+        world.wait_for_version(1, 60)
         assert world.checker.attempts[0].phase_seconds["upload"] < 17
         assert world.check_result(record) == set(range(4))
         assert len(record.part_digests) > 1

@@ -57,6 +57,10 @@ def test_distinct_organizations_leave_no_site_over(site_count, expected_sizes):
     assert sorted(map(len, create_roster(range(site_count)).groups)) == expected_sizes
 
 
+def test_sites_that_enrolled_together_share_their_groups():
+    assert create_roster(range(9)).groups == ((0, 1, 2), (3, 4, 5), (6, 7, 8))
+
+
 def test_roster_in_the_order_of_organizations_gets_groups_of_three():
     roster = create_roster(np.sort(np.random.default_rng(0).integers(0, 380, 2400)))
 

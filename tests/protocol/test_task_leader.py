@@ -126,7 +126,7 @@ def test_wrong_shares_of_a_member_are_skipped():
     assert task.check_outcome(task.run()) == set(range(12))
 
 
-@pytest.mark.parametrize("faulty_site", [0, 1, 2, 3])
+@pytest.mark.parametrize("faulty_site", [0, 3, 6, 9])
 def test_site_that_always_masks_wrongly_is_isolated_and_never_published(monkeypatch, faulty_site):
     task = MemoryTask(12)
     faulty_data, mask_data = [], participant.mask_data

@@ -110,7 +110,7 @@ def test_member_confirms_one_union_of_groups_and_no_second():
 
 def test_site_masks_only_with_complete_groups_and_only_once():
     run = SharedRun()
-    digest, site = run.context.digest, run.sites[1]
+    digest, site = run.context.digest, run.sites[5]
 
     with pytest.raises(ProtocolError, match="without its complete fixed group"):
         site.answer_request(PartRequest(digest, run.create_statement([0]).survivors, 0))
@@ -125,9 +125,9 @@ def test_site_masks_only_with_complete_groups_and_only_once():
     ("changes", "sample", "expected_message"),
     [
         pytest.param({}, range(11), "without its complete fixed group", id="split_group"),
-        pytest.param({}, [0, 1, 2], "without its complete fixed group", id="own_choice"),
-        pytest.param({"max_colluding_sites": 2}, [0, 4, 8], "expected 4 to", id="colluders"),
-        pytest.param({"min_site_count": 6}, [0, 4, 8], "expected 6 to", id="signed_minimum"),
+        pytest.param({}, [0, 4, 8], "without its complete fixed group", id="own_choice"),
+        pytest.param({"max_colluding_sites": 2}, [0, 1, 2], "expected 4 to", id="colluders"),
+        pytest.param({"min_site_count": 6}, [0, 1, 2], "expected 6 to", id="signed_minimum"),
         pytest.param({"min_roster_serial": 1}, range(12), "roster serial is 0", id="old_roster"),
     ],
 )
@@ -290,7 +290,7 @@ def test_site_never_returns_to_an_attempt_and_joins_a_limited_number(site):
     [
         pytest.param({"layout_digest": bytes(32)}, id="other_layout"),
         pytest.param({"request_digest": bytes(32)}, id="other_request"),
-        pytest.param({"sample": pack_indexes([1, 5, 9])}, id="without_this_site"),
+        pytest.param({"sample": pack_indexes([3, 4, 5])}, id="without_this_site"),
     ],
 )
 def test_site_refuses_an_attempt_that_is_not_for_its_values(site, changes):
@@ -306,7 +306,7 @@ def test_site_accepts_another_group_only_after_a_signed_regrouping(
     site.start_duty(site.sign_task())
     site.join_attempt()
     first_roster = site.memory.roster
-    groups = tuple(tuple(range(start, start + 3)) for start in range(0, SITE_COUNT, 3))
+    groups = tuple(tuple(range(start, SITE_COUNT, 4)) for start in range(4))
     site.memory.roster = replace(first_roster, groups=groups, regrouping_serial=regrouping_serial)
 
     site.start_duty(site.sign_task(issued_at=time.time() + 1))

@@ -69,20 +69,38 @@ def regroup_sites(roster: Roster, excluded: Collection[int] = ()) -> tuple[Group
 
 def _form_smallest_groups(roster: Roster, sites: Sequence[int]) -> tuple[list[Group], list[int]]:
     """Return as many groups of `MIN_GROUP_SIZE` organizations as possible, and the other sites."""
-    by_organization: dict[str, list[int]] = defaultdict(list)
-    for index in sites:
-        by_organization[roster.sites[index].organization].append(index)
-    organizations = list(by_organization.values())
+    organizations = _list_by_organization(roster, sites)
     group_count = len(sites) // MIN_GROUP_SIZE
     while (
         eligible_count := sum(min(len(item), group_count) for item in organizations)
     ) < MIN_GROUP_SIZE * group_count:
         group_count = eligible_count // MIN_GROUP_SIZE
-    # An organization has at most `group_count` consecutive entries, so each is in another group.
     eligible = [index for item in organizations for index in item[:group_count]]
     assigned = eligible[: MIN_GROUP_SIZE * group_count]
-    groups = [tuple(assigned[start::group_count]) for start in range(group_count)]
-    return groups, sorted(set(sites).difference(assigned))
+    return _group_neighbors(roster, assigned), sorted(set(sites).difference(assigned))
+
+
+def _group_neighbors(roster: Roster, sites: Sequence[int]) -> list[Group]:
+    """Split `sites`, of which no organization has more than there are groups.
+
+    Sites that enrolled together tend to miss the same tasks, and then break the fewest groups.
+    """
+    queues = _list_by_organization(roster, sites)
+    max_length = max(map(len, queues), default=0)
+    groups = []
+    for group_count in range(len(sites) // MIN_GROUP_SIZE, 0, -1):
+        if group_count <= max_length:  # Some organizations may need each remaining group.
+            queues.sort(key=lambda queue: len(queue) < group_count)
+        groups.append(tuple(queue.pop(0) for queue in queues[:MIN_GROUP_SIZE]))
+        queues[:MIN_GROUP_SIZE] = filter(None, queues[:MIN_GROUP_SIZE])
+    return groups
+
+
+def _list_by_organization(roster: Roster, sites: Iterable[int]) -> list[list[int]]:
+    by_organization: dict[str, list[int]] = defaultdict(list)
+    for index in sites:
+        by_organization[roster.sites[index].organization].append(index)
+    return list(by_organization.values())
 
 
 def _add_sites(groups: Sequence[Group], sites: Iterable[int]) -> list[Group]:
