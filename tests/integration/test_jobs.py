@@ -259,3 +259,40 @@ def test_sync_keeps_a_jobs_policy_that_an_earlier_restore_lacked(create_deployme
     assert read_policy().max_update_norm == 777
     start_sites(deployment)
     train_jobs(deployment, {JOB: 1})
+
+
+def test_backup_without_its_index_keeps_a_jobs_lost_version(create_deployment, tmp_path):
+    deployment = create_deployment()
+    cluster, path = deployment.cluster, deployment.path
+    [(name, node)] = cluster.nodes.items()
+    create_job(deployment)
+    start_sites(deployment)
+    train_jobs(deployment, {JOB: 1})
+    run_command("pause", path)  # The newest entry is then of the default job.
+    run_command("backup", path, backup := tmp_path / "backup")
+    deployment.stop_sites(*deployment.site_ids)
+    cluster.stop_nodes(name)
+    recover(node, "--version", "second=0", "--accept-disclosure")
+    shutil.rmtree(path / "operator/data/jobs")
+    cluster.start_all_nodes()
+    for file_name in ("backup.json", "backup.bin"):
+        (backup / file_name).unlink()
+
+    error = read_error_output("backup", path, backup, "--full", "--timeout", 90)
+
+    assert "holds version 1 of job second" in " ".join(error.split())
+
+
+def test_restored_authority_signs_no_policy_from_its_old_roster(create_deployment, tmp_path):
+    deployment = create_deployment(site_count=5, sample_size=4)
+    path = deployment.path
+    create_job(deployment)
+    copy_directory(path / "authority", tmp_path / "authority")
+    run_command("authority", "revoke", path, deployment.site_ids[-1])
+    copy_directory(tmp_path / "authority", path / "authority")
+    command = ("settings", "set", path, "--job", JOB, "sample_size=4")
+
+    assert "authority sync" in read_error_output(*command)
+    assert "authority sync" in create_job(deployment, "third", expected_exit_code=1).stderr
+    run_command("authority", "sync", path)
+    run_command(*command)

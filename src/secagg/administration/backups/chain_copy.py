@@ -7,7 +7,8 @@ from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.failover import MissingFileError
 from secagg.cluster.rebuild_rules import is_recovery_entry
 from secagg.errors import ConfigurationError, UnavailableError
-from secagg.protocol.rounds.state import ClusterState, get_audit_key
+from secagg.protocol.jobs import format_job_suffix
+from secagg.protocol.rounds.state import ClusterState, get_audit_key, get_version_key
 from secagg.storage.ledger.chain import list_superseded
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
 from secagg.storage.ledger.index import RecordIndex, read_records
@@ -83,6 +84,25 @@ class ChainCopy:
                 "as after a return to a snapshot or to an older backup. Keep this backup, and back "
                 "up to a new directory, or offer it to `secagg coordinator recover --from`"
             )
+
+    def require_stored_versions(self, stored_head: Entry, records: Mapping[str, bytes]) -> None:
+        """Refuse if `records` lack the newest version of any job of the previous run.
+
+        This needs no index, so it also protects a backup that has lost its own.
+        """
+        headers = [stored_head.header]
+        while (key := headers[-1].previous) and (entry := self._ledger.read_entry(key)):
+            headers.append(entry.header)
+        for job, state in read_job_states(
+            stored_head, headers[::-1], self._ledger.read_entry
+        ).items():
+            version = state.head_manifest.version
+            if records.get(get_version_key(version, job)) != state.head:
+                raise ConfigurationError(
+                    f"{self._ledger.path.parent} holds version {version}{format_job_suffix(job)}, "
+                    "which the cluster does not. Keep this backup; after a restore that lost "
+                    "versions, back up to a new directory"
+                )
 
     def read_records(self) -> dict[str, bytes]:
         locations = RecordIndex(reversed(self._headers)).list_locations()

@@ -129,6 +129,8 @@ class _BackupRun:
         chain_copy = ChainCopy(client, self._backup, self._is_full)
         await chain_copy.copy_chain(entry, stored_entry.header.chain_tip if stored_entry else None)
         records = chain_copy.read_records()
+        if stored_entry and not previous:
+            chain_copy.require_stored_versions(stored_entry, records)
         if stored_entry:
             chain_copy.require_stored_commands(stored_entry.header, records)
         is_current = is_from_leader and leader_name == federation.leader

@@ -56,6 +56,15 @@ def _list_organizations(state: AuthorityState) -> list[str]:
     return [entry.organization for entry in state.roster.sites if not entry.is_revoked]
 
 
+def _require_current_roster(state: AuthorityState, status: ClusterStatus) -> None:
+    """A policy's limits on collusion follow from the roster."""
+    if status.roster_digest not in state.roster_digests.values():
+        raise ConfigurationError(
+            "the cluster has a roster that this authority directory lacks, as after its restore. "
+            "Nothing was changed; run `secagg authority sync` first"
+        )
+
+
 async def create_job(
     client: ClusterClient,
     directory: FederationDirectory,
@@ -75,6 +84,7 @@ async def create_job(
     model, frozen = create_blob_ref(0, parts.trained), parts.create_frozen_ref()
     with lock_authority(directory) as authority:
         status, state = await client.get_status(), authority.read_state()
+        _require_current_roster(state, status)
         if job in status.job_names:
             raise ConfigurationError(f"job={job!r} already exists; choose another name")
         if Watermark(client.directory, job).read_version():
@@ -225,6 +235,7 @@ async def commit_job_decision(
         ) as client:
             status = await client.get_status()
             state = _adopt_policy(authority.read_state(), status)
+            _require_current_roster(state, status)
             selected = state.select_job(job)
             if installed := _find_undone_policy(selected, status):
                 selected = _continue_from_policy(authority, selected, installed)
