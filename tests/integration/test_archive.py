@@ -20,7 +20,7 @@ from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.storage.archive.groups import list_released_blobs, map_blob_versions
 from secagg.storage.blobs import BlobStore
 from secagg.transport.errors import RequestError
-from tests.integration import test_jobs
+from tests.integration import base_case, test_jobs
 from tests.integration.base_case import ALL_SITES, MEAN_OF_ALL, assert_version
 from tests.integration.deployment import REPOSITORY_PATH
 from tests.integration.test_corrupt_state import wait_for_whole_ledgers
@@ -32,7 +32,15 @@ from tests.support.s3 import S3Server, write_archive_config
 
 HEAD_VERSION = 27
 """The first at which versions 0 to 15 can move."""
+MODEL = {"weight": np.zeros(2, np.float32), "noise": np.zeros(4, np.float32)}
 FAST_SCRUB = ("--scrub-days", 2 / 86_400)
+
+
+def train(model, context):
+    """Equal deltas would have one digest, and a node's cache could then replace a lost object."""
+    if "noise" in model:
+        model["noise"] += np.random.default_rng(context.version).uniform(-1, 1, 4)
+    return base_case.train(model, context)
 
 
 class ArchivedDeployment:
@@ -53,7 +61,7 @@ class ArchivedDeployment:
 
     def train_until(self, version):
         self.deployment.change_settings(max_versions=version)
-        self.deployment.start_training()
+        self.deployment.start_training(train)
         self.deployment.wait_for_version(version)
 
     def run_archive_command(self, name, *arguments):
@@ -175,7 +183,7 @@ def create_archive(create_deployment, tmp_path_factory, tmp_path):
             if has_aggregator:
                 deployment = stack.enter_context(create_deployment_with_aggregator(tmp_path))
             else:
-                deployment = create_deployment(**options)
+                deployment = create_deployment(model=MODEL, **options)
             archives.append(ArchivedDeployment(deployment, [east, west]))
             archives[-1].train_until(head_version)
             return archives[-1]
@@ -463,7 +471,9 @@ def test_archived_job_moves_too(create_archive, tmp_path):
     deployment, job = archive.deployment, test_jobs.JOB
     deployment.stop_sites(*ALL_SITES)
     test_jobs.create_job(deployment)
-    test_jobs.start_sites(deployment)
+    for site_id in ALL_SITES:
+        evaluator = "--evaluator=tests.integration.archive_evaluator:evaluate"
+        deployment.start_site_process(site_id, f"--job={job}={test_jobs.TRAINERS}:train", evaluator)
     test_jobs.train_jobs(deployment, {job: HEAD_VERSION})
     run_command("job", "archive", archive.path, job)
 
@@ -478,6 +488,9 @@ def test_archived_job_moves_too(create_archive, tmp_path):
     )
     expected = 10 + 9 * np.resize(MEAN_OF_ALL, 1000)
     np.testing.assert_allclose(load_file(tmp_path / "m")["weight"], expected, atol=1e-3)
+    options = ("--job", job, "--version", 7, "--accept-disclosure", "--task-timeout", 120)
+    [result] = read_json_output("evaluate", archive.path, *options)["models"]
+    assert result["metrics"]["first"] == pytest.approx(4 * (10 + 7 * MEAN_OF_ALL[0]), abs=1e-2)
     run_command("backup", archive.path, tmp_path / "backup")
     archive.stop_cluster()
     [(name, node)] = archive.nodes.items()

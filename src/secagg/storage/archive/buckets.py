@@ -94,9 +94,9 @@ class Buckets:
             except BadObjectError as error:
                 faults[destination] = error
         for destination, fault in faults.items():
+            data = await load_copy() if data is None else data
             if fault.is_corrupt:
                 logger.warning("%s; replacing it", fault)
-            data = await load_copy() if data is None else data
             await destination.write_blob(job, blob, data, replaces_corrupt=fault.is_corrupt)
             await destination.read_blob(job, blob)
         return StoreResult(len(faults), blob.size * (len(self.destinations) + len(faults)))
