@@ -15,6 +15,7 @@ LONGEST_TESTS = (
     "test_short_soak",
     "test_each_bug_costs_at_most_one_attempt",
     "test_shaped_alliance",
+    "test_quickstart_matches_plaintext_with_dropouts_and_a_killed_leader",
     "test_200_rounds_with_random_delays",
     "test_faults_reach_every_phase",
     "test_quorum_loss_with_an_old_disk_keeps_files_and_needs_consent",

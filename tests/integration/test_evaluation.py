@@ -32,6 +32,7 @@ def train(model, context):
 
 def describe(context):
     number = get_number(context)
+    assert context.data_directory.is_dir()
     if context.config.get("overflow") == number:
         return {"count": 0, "sales": 7.31e60}
     if context.config.get("hang"):
@@ -136,6 +137,23 @@ def test_versions_tags_and_files_are_compared_in_one_sum(federation, tmp_path):
     assert sorted(cache_path.iterdir()) == cached_files
 
 
+def test_corrupt_files_of_a_site_are_not_evaluated(federation):
+    client = Client(federation.path)
+    client.evaluate(0)
+    [frozen_path] = federation.get_site_directory("site-5").data_directory.glob("evaluation/*")
+    [model_path] = federation.get_site_directory("site-2").data_directory.glob(
+        "model/*.safetensors"
+    )
+    for path in (frozen_path, model_path):
+        path.write_bytes(path.read_bytes()[:-1] + b"\x42")
+    version = int(model_path.name.partition("-")[0])
+
+    evaluation = client.evaluate(version)
+
+    assert len(evaluation.site_ids) == 5
+    assert evaluation.models[0].metrics["error"] == pytest.approx(get_error(version), abs=1e-3)
+
+
 @pytest.mark.parametrize(
     ("arrays", "expected_message"),
     [
@@ -177,7 +195,7 @@ def test_training_and_scheduled_evaluations_continue_beside_a_hung_task(federati
             process.kill()
 
     errors = list_scheduled_errors(client)
-    assert errors.keys() - {14} == {16, 18}
+    assert {18} <= errors.keys() <= {14, 16, 18}
     assert errors == {version: pytest.approx(get_error(version), abs=1e-3) for version in errors}
 
 

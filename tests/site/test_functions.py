@@ -6,6 +6,7 @@ import functools
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
@@ -52,6 +53,9 @@ def evaluate(model, context):
     model["weight"] += 1
     assert context.frozen_names == model.keys() - {"weight"}
     return {"mean": secagg.Ratio((model["weight"] * model.get("base", 1)).sum(), 2)}
+
+def train(model, context):
+    return secagg.TrainResult({"weight": model["weight"] + 1}, 1)
 
 def return_text(context):
     return {"count": "29"}
@@ -161,6 +165,18 @@ def test_site_check_calls_the_functions_without_a_trainer(directory, tmp_path):
     assert [item["check"] for item in findings[-2:]] == ["task", "evaluator"]
     assert findings[-2]["detail"].endswith("bytes for count, niceness")
     assert "a: 'count' has type str" in failure.stdout
+
+
+def test_sites_train_while_their_evaluators_import_hangs(directory, tmp_path):
+    (tmp_path / "hung.py").write_text("import time\ntime.sleep(1000)")
+    options = ["--trainer=functions:train", "--evaluator=hung:evaluate", "--until-version=1"]
+
+    with run_small_cluster(tmp_path / "cluster", {"weight": np.zeros(2)}) as federation:
+        commands = [["site", "run", path, *options] for path in list_site_paths(federation)]
+        with ThreadPoolExecutor(len(commands)) as executor:
+            results = list(executor.map(lambda command: run_command(*command), commands))
+
+    assert all("the newest version is 1" in result.stderr for result in results)
 
 
 def test_evaluator_without_a_job_serves_the_trained_jobs():

@@ -52,7 +52,10 @@ class FunctionClient:
         """Raise ConfigurationError if the function cannot be imported."""
         async with self._child.start() as self._process:
             self._is_imported.set()
-            await wait_until_cancelled()
+            try:
+                await wait_until_cancelled()
+            finally:
+                self._is_imported.clear()
 
     async def call_function(
         self, context: TrainContext, model: Model | None = None
@@ -63,7 +66,9 @@ class FunctionClient:
         """
         if context.data_directory is None:
             job_directory = self._directory.get_job_directory(self.command.job).absolute()
-            context = replace(context, data_directory=job_directory / TRAINER_DIRECTORY_NAME)
+            path = job_directory / TRAINER_DIRECTORY_NAME
+            path.mkdir(mode=0o700, parents=True, exist_ok=True)  # The site may have no trainer.
+            context = replace(context, data_directory=path)
         timeout_seconds = max(0.0, context.deadline - time.time())
         try:
             async with asyncio.timeout(timeout_seconds), self._lock:
@@ -73,7 +78,8 @@ class FunctionClient:
                 try:
                     return _read_values(await self._exchange_packets(context, model))
                 except BaseException:
-                    self._child.replace_process(import_timeout_seconds)
+                    if self._is_imported.is_set():  # Otherwise the site is stopping.
+                        self._child.replace_process(import_timeout_seconds)
                     raise
         except TimeoutError:
             description = f"the {self.command.role} has not returned within {timeout_seconds:.1f} s"
