@@ -4,7 +4,7 @@
 
 A round of `alliance.toml` cost 256 to 260 core-seconds, against a target of 215.
 
-All figures are from a shared 32-processor AMD EPYC virtual machine. Its load average was 40 to 180, and the same code costs up to a third more at the high end.
+All figures are from a shared 32-processor AMD EPYC virtual machine. Its load average was 20 to 180, so only variants that ran at the same time are comparable.
 The **sixth** samples 100 of 400 sites with one worker for each replica, and has three times the link rates and a third of the times. Its variants ran at once on the same 12 processors.
 
 ## Profile
