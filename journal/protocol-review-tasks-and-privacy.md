@@ -42,8 +42,8 @@ The other arguments are this review's own:
 
 - **Tasks:** the check of complete groups in samples, participant lists and survivor sets; the pinned group across rosters; revoked keys; replays of signed requests and scheduled evaluations; the digest that separates tasks from rounds; new masks in each attempt; P3; and the thresholds for a sample size that the coordinator picks. The layout reveals names and shapes, as documented.
 - **Exactness:** in 1,500 random sums over the whole range, integers were exact, and floats were within 2e-11.
-- **Server momentum and tags:** the step, its inverse, the choice of the previous version, and the tags' watermark. They were only read.
+- **Server momentum and tags:** the step, its inverse, the choice of the previous version, the tags' watermark and `secagg.Client`. They were only read.
 
 ## Not checked
 
-Nothing ran on real processes. The review omitted the task relay's flow control, candidate files, the function processes, `secagg.Client`, the native kernels and the proofs of `docs/parameters.md`. The experiment for J1 approximates Pareto sampling by scaling all odds with one factor.
+Nothing ran on real processes. The review omitted the task relay's flow control, candidate files, the function processes, `model get --follow`, the native kernels and the proofs of `docs/parameters.md`. The experiment for J1 approximates Pareto sampling by scaling all odds with one factor.
