@@ -1,21 +1,60 @@
-"""The first attempt, which nothing has measured before, has the deadline of any other."""
+"""The first attempt, which nothing has measured before, has the deadline of any other.
+
+Site 0 needs about 28 s of a 54 s window for its upload, which cannot start before the last report.
+Its uploads are deferred only if it has reported in time, and another trainer has used that time up.
+"""
+
+import asyncio
+import functools
 
 import pytest
 
+from secagg.protocol.operations import AbortReason
 from tests.deterministic.checker import parse_indexes
 from tests.deterministic.federation import Layout
 from tests.deterministic.world import open_world
 
+LAYOUT = Layout(parameter_count=2**19, round_seconds=60)
 
-@pytest.mark.parametrize("seed", range(8))
-def test_first_attempt_ends_within_round_seconds(seed):
-    layout = Layout(parameter_count=2**19, round_seconds=60)
-    with open_world(seed, layout) as world:
+
+async def delay_result(seconds, result):
+    await asyncio.sleep(seconds)
+    return result
+
+
+def run_first_round(slow_site_seconds, other_seconds, allowed_abort_reasons=()):
+    """The arguments are the training times of site 0, and of the last of the other sites."""
+    with open_world(0, LAYOUT) as world:
         world.checker.max_error, world.checker.is_exclusion_allowed = 2e-4, True
-        world.workload.max_training_seconds = 45
-        world.sites[0].uplink.bytes_per_second = 4 * layout.parameter_count / 40
-        world.wait_for_version(1, 3 * layout.round_seconds)
+        world.checker.allowed_abort_reasons = set(allowed_abort_reasons)
+        durations = (slow_site_seconds, 1, other_seconds / 2, other_seconds)
+        for index, seconds in enumerate(durations):
+            world.workload.bugs_by_site[index] = functools.partial(delay_result, seconds)
+        world.sites[0].uplink.bytes_per_second = 4 * LAYOUT.parameter_count / 40
+        world.wait_for_version(1, 3 * LAYOUT.round_seconds)
 
-    [record] = world.checker.attempts
-    assert record.ended_at - record.opened_at <= layout.round_seconds
+    for record in world.checker.attempts:
+        assert record.ended_at - record.opened_at <= LAYOUT.round_seconds
+    return world.checker.attempts
+
+
+@pytest.mark.parametrize("training_seconds", [(2, 2), (15, 9), (5, 21), (23, 19)], ids=str)
+def test_first_attempt_counts_a_slow_site_that_has_time(training_seconds):
+    [record] = run_first_round(*training_seconds)
+
+    assert not record.exclusions
+
+
+@pytest.mark.parametrize("training_seconds", [(23, 45), (35, 30), (41, 34), (45, 45)], ids=str)
+def test_first_attempt_ends_within_round_seconds(training_seconds):
+    [record] = run_first_round(*training_seconds)
+
     assert all(parse_indexes(indexes) == [0] for indexes in record.exclusions.values())
+
+
+@pytest.mark.parametrize("training_seconds", [(2, 35), (16, 45)], ids=str)
+def test_slow_site_that_only_a_long_trainer_delays_is_counted_in_the_retry(training_seconds):
+    deferred, record = run_first_round(*training_seconds, [AbortReason.UPLOADS_DEFERRED])
+
+    assert not deferred.exclusions and not record.exclusions
+    assert record.ended_at - record.opened_at < 32
