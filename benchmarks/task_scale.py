@@ -88,6 +88,8 @@ def summarize_rounds(records, start, end):
     seconds = sorted(
         item.ended_at - item.opened_at for item in records if start <= item.opened_at < end
     )
+    if not seconds:
+        return None
     return {"count": len(seconds), "median": statistics.median(seconds), "max": seconds[-1]}
 
 

@@ -102,13 +102,14 @@ def test_no_site_is_ever_in_two_different_usable_groups(changes):
 )
 def test_regrouping_only_adds_to_intact_groups_and_wastes_no_room(organizations, revoked, excluded):
     roster = revoke_sites(create_roster(organizations), revoked)
+    excluded &= set(range(len(organizations)))
 
     regrouped = replace(roster, groups=regroup_sites(roster, excluded))
 
-    assert_valid_groups(regrouped, regrouped.groups)
-    assert list_usable_groups(regrouped) == list(regrouped.groups)
-    assert all(excluded.isdisjoint(group) for group in regrouped.groups)
+    assert_valid_groups(regrouped, usable := list_usable_groups(regrouped))
+    assert set(regrouped.groups) - set(usable) == {(index,) for index in excluded}
+    assert all(map(excluded.isdisjoint, list_usable_groups(enroll_sites(regrouped, [7, 8]))))
     for group in filter(excluded.isdisjoint, list_usable_groups(roster)):
         assert any(set(group) <= set(other) for other in regrouped.groups)
     if set(list_enrolled_sites(regrouped, regrouped.groups)) - excluded:
-        assert all(len(group) == 5 for group in regrouped.groups)
+        assert all(len(group) == 5 for group in usable)

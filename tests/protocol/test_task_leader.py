@@ -180,9 +180,41 @@ def test_only_the_sample_and_its_replacements_run_their_functions():
     assert task.computing_sites == survivors | task.find_group(failed_sites[0])
 
 
+@pytest.mark.parametrize("is_every_site_hung", [False, True])
+def test_timeouts_do_not_make_every_spare_group_run_its_function(is_every_site_hung):
+    task = MemoryTask(100, sample_size=9)
+    hung_sites = set()
+
+    def hang_functions(index, request, answer):
+        if is_every_site_hung or not hung_sites:
+            hung_sites.add(index)
+        return None if index in hung_sites else answer
+
+    task.intercept_answer = hang_functions
+
+    outcome = task.run()
+
+    assert list_excluded(outcome, TaskExclusion.TIMED_OUT) == hung_sites
+    if is_every_site_hung:
+        assert outcome.failure
+        assert len(task.computing_sites) <= 20
+    else:
+        assert task.check_outcome(outcome) == task.computing_sites - task.find_group(*hung_sites)
+        assert len(task.computing_sites) <= 10
+        assert task.now < 90
+
+
+def test_one_process_of_a_site_may_decline_before_another_accepts():
+    task = MemoryTask(4)
+    task.leader.decline_site(2, TaskExclusion.NOT_OFFERED, task.now)
+
+    assert task.leader.plan_step(task.present_sites, task.now) is None
+    assert task.check_outcome(task.run()) == set(range(4))
+
+
 def test_failure_names_the_sites_and_the_remedies():
     task = MemoryTask(4)
-    task.leader.decline_site(2, TaskExclusion.NOT_OFFERED)
+    task.leader.decline_site(2, TaskExclusion.NOT_OFFERED, task.now)
     task._answers.remove(next(item for item in task._answers if item[0] == 2))
 
     failure = task.run().failure

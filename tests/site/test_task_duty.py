@@ -158,6 +158,7 @@ class MockSite:
 
     def __init__(self, path):
         self.path, self.call_count = path, 0
+        self.duty = None
         self.memory = MemoryTask(SITE_COUNT)
         self.signing_key = self.memory.membership.signing_key
         self.manifests = [self.memory.membership.manifest]
@@ -198,8 +199,10 @@ class MockSite:
             encode(request), signed_policy=sign_document(self.signing_key, policy)
         )
 
-    def start_duty(self, task):
+    def start_duty(self, task, *, is_concurrent=False):
         """Return the answer to the compute request, or an earlier withdrawal."""
+        if self.duty is not None and not is_concurrent:
+            self.duty._services.guard.release_task_names()
         space = types.SimpleNamespace
         job = space(
             link=space(clock=space(is_open=True)),
@@ -239,7 +242,8 @@ class MockSite:
 
 @pytest.fixture
 def site(tmp_path):
-    return MockSite(tmp_path)
+    yield (site := MockSite(tmp_path))
+    site.duty._services.guard.release_task_names()
 
 
 def test_signed_request_runs_once_even_across_a_restart(site):
@@ -249,6 +253,15 @@ def test_signed_request_runs_once_even_across_a_restart(site):
     assert site.ask(ComputeRequest()) == answer
     assert site.start_duty(task) == REPETITION
     assert site.call_count == 1
+
+
+def test_second_process_that_names_the_task_leaves_it_to_the_first(site):
+    site.start_duty(task := site.sign_task())
+    first_duty = site.duty
+
+    assert site.start_duty(task, is_concurrent=True).reason is TaskExclusion.NOT_OFFERED
+    site.duty = first_duty
+    assert isinstance(site.join_attempt(), KeysAnswer)
 
 
 def test_restarted_site_joins_no_attempt_of_its_earlier_task(site):

@@ -267,7 +267,10 @@ def list_groups(
 
     roster = run_with_client(directory, timeout, load_roster)
     usable = set(list_usable_groups(roster))
-    groups = [("usable" if item in usable else "retired", item) for item in roster.groups]
+    groups = [
+        ("usable" if item in usable else "retired" if len(item) > 1 else "excluded", item)
+        for item in roster.groups
+    ]
     groups += (("ungrouped", (index,)) for index in list_enrolled_sites(roster, roster.groups))
     rows = [(state, [roster.sites[index].site_id for index in item]) for state, item in groups]
     if as_json:
@@ -286,6 +289,10 @@ def regroup_sites(
             help="Take a site that runs no tasks out of its group. Repeatable.",
         ),
     ] = None,
+    included_site_ids: Annotated[
+        list[str] | None,
+        typer.Option("--with", metavar="SITE_ID", help="Undo an earlier --without. Repeatable."),
+    ] = None,
     accepts_disclosure: Annotated[
         bool,
         typer.Option(
@@ -303,7 +310,11 @@ def regroup_sites(
     commit_and_report(
         directory,
         lambda authority, state: change_groups(
-            authority, state, excluded_site_ids or (), accepts_disclosure=accepts_disclosure
+            authority,
+            state,
+            excluded_site_ids or (),
+            included_site_ids=included_site_ids or (),
+            accepts_disclosure=accepts_disclosure,
         ),
         timeout,
         is_offline=offline,

@@ -12,6 +12,7 @@ from secagg.protocol.tasks.groups import (
     MIN_GROUP_SIZE,
     extend_groups,
     list_enrolled_sites,
+    list_excluded_sites,
     list_usable_groups,
     regroup_sites,
 )
@@ -51,7 +52,7 @@ def require_usable_group(roster: Roster, acceptance: str = "pass --accept-disclo
         "organization(s). Enroll more organizations"
     )
     if roster.groups:
-        cause = "each group has a revoked site. Run `secagg authority regroup`"
+        cause = "no group is usable. Run `secagg authority regroup`"
     raise ConfigurationError(
         f"a task counts only complete fixed groups, each of {MIN_GROUP_SIZE} or more "
         f"organizations, but {cause}; or, if the members accept that two sums can give one site's "
@@ -64,11 +65,16 @@ def change_groups(
     state: AuthorityState,
     excluded_site_ids: Iterable[str],
     *,
+    included_site_ids: Iterable[str] = (),
     accepts_disclosure: bool,
 ) -> Decision:
     """Assign the sites whose groups can no longer be complete, and those that are in none."""
     roster = state.roster
-    groups = regroup_sites(roster, {get_site_index(roster, item) for item in excluded_site_ids})
+    excluded = list_excluded_sites(roster) - {
+        get_site_index(roster, item) for item in included_site_ids
+    }
+    excluded.update(get_site_index(roster, item) for item in excluded_site_ids)
+    groups = regroup_sites(roster, excluded)
     if set(groups) == set(roster.groups):
         return Decision(state, notes=["The groups are unchanged."])
     changed = replace(roster, groups=groups)

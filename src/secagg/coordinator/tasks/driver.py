@@ -158,14 +158,15 @@ class TaskDriver:
         try:
             answer: TaskAnswer = decode(frame.data, TaskAnswer)
             previous = self._sessions.get(index)
+            now = self._replica_links.clock.get_time()
             if isinstance(answer, TaskAcceptance):
                 if previous is not None and previous != session:
                     previous.send_data(index, None)
                 self._sessions[index] = session
             if self._sessions.get(index) == session:
-                self._leader.receive_answer(index, answer, self._replica_links.clock.get_time())
+                self._leader.receive_answer(index, answer, now)
             elif isinstance(answer, TaskWithdrawal):
-                self._leader.decline_site(index, answer.reason)
+                self._leader.decline_site(index, answer.reason, now)
         except ProtocolError as error:
             logger.warning("site index=%d sent an invalid answer to a task: %s", index, error)
             self._leader.exclude_site(index, TaskExclusion.INVALID_ANSWER)

@@ -55,6 +55,11 @@ def extend_groups(roster: Roster) -> tuple[Group, ...]:
     return (*roster.groups, *_add_sites(new_groups, remaining))
 
 
+def list_excluded_sites(roster: Roster) -> set[int]:
+    """Each has a group of its own, which is never usable, so that no new group takes it."""
+    return {group[0] for group in roster.groups if len(group) == 1}
+
+
 def regroup_sites(roster: Roster, excluded: Collection[int] = ()) -> tuple[Group, ...]:
     """Dissolve each group that is unusable or holds an `excluded` site, and assign its other sites.
 
@@ -64,7 +69,11 @@ def regroup_sites(roster: Roster, excluded: Collection[int] = ()) -> tuple[Group
     sites = [index for index in list_enrolled_sites(roster, kept) if index not in excluded]
     new_groups, remaining = _form_smallest_groups(roster, sites)
     capacity = (MAX_GROUP_SIZE - MIN_GROUP_SIZE) * len(new_groups)
-    return (*_add_sites(kept, remaining[capacity:]), *_add_sites(new_groups, remaining[:capacity]))
+    return (
+        *_add_sites(kept, remaining[capacity:]),
+        *_add_sites(new_groups, remaining[:capacity]),
+        *((index,) for index in sorted(excluded)),
+    )
 
 
 def _form_smallest_groups(roster: Roster, sites: Sequence[int]) -> tuple[list[Group], list[int]]:

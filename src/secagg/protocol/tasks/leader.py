@@ -2,7 +2,8 @@
 
 1. Every connected site accepts or declines the invitation.
 2. The leader *selects* complete groups of accepting sites, and only those run their functions.
-   If a site fails, the next group replaces its group.
+   If a site fails within the first timeout, the next group replaces its group. During a second
+   timeout, that happens only if too few sites would remain.
 3. The most common layout becomes that of the sum, and the sites that have it are the sample of an
    *attempt*, which `attempt.py` runs. If that aborts, the next one omits the sites at fault.
 
@@ -47,8 +48,8 @@ from secagg.protocol.wire import compute_digest, encode, pack_indexes
 
 MAX_ABORT_COUNT = 8
 """For each leader."""
-_MAX_REPLACEMENT_TIMEOUTS = 2
-"""A group that is selected late gets its own timeout, but not beyond this many from the start."""
+_DECLINE_SECONDS = 1.0
+"""Another process of a site that has declined, for other jobs, may accept within this time."""
 _ISOLATION_PART_COUNT = 5
 _FIRST_ISOLATING_FAILURE = 2
 """A first corrupt sum may be an accident that does not repeat."""
@@ -86,8 +87,7 @@ class TaskLeader:
         self._started_at = self._accepted_at = now
         self._due_sites: set[int] = set()
         self._accepted: set[int] = set()
-        self._declined: set[int] = set()
-        """Another process of such a site, for other jobs, may still accept."""
+        self._declined_at: dict[int, float] = {}
         self._failures: dict[int, TaskExclusion] = {}
         """The sites that take no further part."""
         self._compute_deadlines: dict[int, float] = {}
@@ -134,10 +134,10 @@ class TaskLeader:
             return []
         return self.attempt.build_requests(self.attempt.context.position_by_index[index])
 
-    def decline_site(self, index: int, reason: TaskExclusion) -> None:
+    def decline_site(self, index: int, reason: TaskExclusion, now: float) -> None:
         """The site has answered its invitation with a withdrawal."""
         if reason is TaskExclusion.NOT_OFFERED:
-            self._declined.add(index)
+            self._declined_at.setdefault(index, now)
         else:
             self.exclude_site(index, reason)
 
@@ -212,14 +212,35 @@ class TaskLeader:
             self.exclude_site(index, TaskExclusion.OTHER_LAYOUT)
         if index in self._failures:
             return self._failures[index]
-        if index in self._declined and index not in self._accepted:
+        has_declined = now > self._declined_at.get(index, now) + _DECLINE_SECONDS
+        if has_declined and index not in self._accepted:
             return TaskExclusion.NOT_OFFERED
         is_silent = now > self._accepted_at + self._answer_timeout_seconds
         if index not in present_sites or (is_silent and index not in self._accepted):
             return TaskExclusion.NOT_CONNECTED
         return None
 
-    def _select_sites(self, present_sites: Collection[int], now: float) -> list[int]:
+    def _select_sample(self, present_sites: Collection[int], now: float) -> list[int]:
+        """Each replacement gets the whole timeout, so late ones would prolong the task forever."""
+        seconds = max(self._request.timeout_seconds, self._answer_timeout_seconds)
+        is_early = now < self._started_at + seconds
+        selected = self._select_sites(present_sites, now, may_ask_further_sites=is_early)
+        end = self._started_at + 2 * (seconds + self._answer_timeout_seconds)
+        is_last_chance = not is_early and now < end
+        if is_last_chance and self._find_sample_error(selected):
+            return self._select_sites(present_sites, now, may_ask_further_sites=True)
+        return selected
+
+    def _find_sample_error(self, sites: list[int]) -> str | None:
+        organizations = [self._roster.sites[index].organization for index in sites]
+        return find_sample_error(self._request, organizations)
+
+    def _is_asked(self, index: int) -> bool:
+        return index in self._layouts or index in self._compute_deadlines
+
+    def _select_sites(
+        self, present_sites: Collection[int], now: float, *, may_ask_further_sites: bool
+    ) -> list[int]:
         """Take the first usable groups, and ask those that have accepted for their values."""
         max_count = max(self._request.sample_size or MAX_SAMPLE_SIZE, self._request.min_sample_size)
         max_count = min(max_count, MAX_SAMPLE_SIZE - MAX_GROUP_SIZE + 1)
@@ -233,7 +254,9 @@ class TaskLeader:
                 default_reason = TaskExclusion.INCOMPLETE_GROUP
             elif group in isolated_groups:
                 default_reason = TaskExclusion.FAULT_ISOLATION
-            elif len(selected) >= max_count:
+            elif len(selected) >= max_count or not (
+                may_ask_further_sites or all(map(self._is_asked, group))
+            ):
                 default_reason = TaskExclusion.NOT_SAMPLED
             for index, reason in zip(group, reasons, strict=True):
                 # A selected site that is missing in the end was dropped with its group.
@@ -253,15 +276,13 @@ class TaskLeader:
         return set(self._groups[failure_count % part_count :: part_count])
 
     def _request_values(self, group: Group, now: float) -> None:
-        timeout_seconds = self._request.timeout_seconds
-        last_deadline = self._started_at + _MAX_REPLACEMENT_TIMEOUTS * timeout_seconds
         for index in group:
-            if index not in self._layouts and index not in self._compute_deadlines:
-                self._compute_deadlines[index] = min(now + timeout_seconds, max(now, last_deadline))
+            if not self._is_asked(index):
+                self._compute_deadlines[index] = now + self._request.timeout_seconds
                 self._due_sites.add(index)
 
     def _plan_sample(self, present_sites: Collection[int], now: float) -> TaskOutcome | None:
-        selected = self._select_sites(present_sites, now)
+        selected = self._select_sample(present_sites, now)
         if len(self.aborts) >= MAX_ABORT_COUNT:
             return self._create_failure(f"{len(self.aborts)} attempts aborted", selected)
         self._awaited = [index for index in selected if index not in self._layouts]
@@ -276,8 +297,7 @@ class TaskLeader:
                 )
             self._sum_layout = counts[0][0]
             return self._plan_sample(present_sites, now)
-        organizations = [self._roster.sites[index].organization for index in selected]
-        if cause := find_sample_error(self._request, organizations):
+        if cause := self._find_sample_error(selected):
             return self._create_failure(cause, selected)
         self._open_attempt(sorted(selected), self._sum_layout or b"", now)
         return None

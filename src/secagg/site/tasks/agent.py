@@ -60,6 +60,7 @@ class TaskAgent:
             for runner in (runners := list(self._runners.values())):
                 runner.cancel()
             await asyncio.gather(*runners, return_exceptions=True)
+            self._services.guard.release_task_names()
 
     async def _make_room(self) -> None:
         """End the oldest retained task, or wait for one that is no longer announced."""

@@ -160,6 +160,8 @@ class TaskDuty:
             raise _DeclinedTaskError(TaskExclusion.NOT_OFFERED)
         if request.is_evaluation:
             self._job = jobs[request.job]
+        elif not self._services.guard.lock_task_name(request.name):
+            raise _DeclinedTaskError(TaskExclusion.NOT_OFFERED)
         if not self._job.link.clock.is_open:
             raise _DeclinedTaskError(TaskExclusion.UNAVAILABLE)
         self._task = task

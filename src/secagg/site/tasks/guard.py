@@ -7,6 +7,7 @@ may run different jobs of one site, so every change reads it again under a lock.
 import fcntl
 from collections.abc import Callable
 from pathlib import Path
+from typing import BinaryIO
 
 from msgspec.structs import replace
 
@@ -40,6 +41,23 @@ class TaskGuardState(Document, frozen=True, kw_only=True):
 class TaskGuard:
     def __init__(self, data_directory: Path) -> None:
         self._path = data_directory / FILE_NAME
+        self._name_locks: dict[str, BinaryIO] = {}
+
+    def lock_task_name(self, name: str) -> bool:
+        """Return whether this process serves the task, if several of the site have named it."""
+        if name not in self._name_locks:
+            file = self._path.with_name(f"task-{name}.owner").open("wb")
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                file.close()
+                return False
+            self._name_locks[name] = file
+        return True
+
+    def release_task_names(self) -> None:
+        while self._name_locks:
+            self._name_locks.popitem()[1].close()
 
     async def _change_state(self, change: Callable[[TaskGuardState], TaskGuardState]) -> None:
         def apply_change() -> None:
