@@ -64,4 +64,7 @@ It now compares nothing, and applies the rule of `model replace` to the samples 
 
 - The check before an opening used the other attempts' expected windows. An attempt that outlasted its window kept its sites in both samples.
 - With those attempts' deadlines instead, two jobs that run back to back gave slow sites a share of 0.88 instead of 1. The check now uses the estimated end of the uploads.
+- The privacy check first used probabilities that did not add up to the sample size. With all links slow and two jobs back to back, 11 of 14 consecutive samples were exact complements,
+  although the check passed. It now scales the odds to the sample size first.
+- A retry that only took over deferred uploads waited for its next slot and replaced its slow sites, which lost a period and cut off the substitutes. It now opens at once, unchanged.
 - In the first deterministic schedules, slow sites missed attempt 1 although only one job had sampled them. They were refreshing their other job's model at the same priority as the announced one.

@@ -265,7 +265,8 @@ def test_samples_of_one_period_do_not_partition_a_large_federation(monkeypatch, 
 
     def record_bound(job, candidates, window, roster, now):
         if probabilities := compute_probabilities(job, candidates, window, roster, now):
-            bounds.append(differencing.compute_log2_isolation_bound(probabilities.values(), roster))
+            values = joint_draw.fit_to_sample_size(probabilities.values(), 300)
+            bounds.append(differencing.compute_log2_isolation_bound(values, roster))
         return probabilities
 
     schedules.joint_draw.compute_probabilities = record_bound
@@ -274,3 +275,22 @@ def test_samples_of_one_period_do_not_partition_a_large_federation(monkeypatch, 
     sampled_sites = set().union(*(item.sample for item in schedules.attempts[-4:]))
     assert (max(bounds) <= differencing.MAX_LOG2_ISOLATION_PROBABILITY) == is_bound_enforced
     assert (len(sampled_sites) < 1150) == is_bound_enforced
+
+
+def test_samples_of_two_jobs_back_to_back_are_no_complements():
+    """If half of the sites are busy, a sample of the other half has no entropy."""
+    schedules = JobSchedules([SLOW_MBPS] * 1200)
+    for job in JOB_NAMES[:2]:
+        schedules.add_job(job, 600, seconds=(300, 560), back_to_back=True)
+    schedules.run_for(4 * PERIOD_SECONDS)
+
+    for attempt, other in itertools.combinations(schedules.attempts, 2):
+        assert 100 < len(attempt.sample & other.sample) < 500
+
+
+@pytest.mark.parametrize(
+    ("probabilities", "expected"),
+    [([0.1] * 4, [0.5] * 4), ([0.5, 0.5, 0, 0], [1, 1, 0, 0]), ([1, 0.9, 0.9], [1, 0.5, 0.5])],
+)
+def test_probabilities_add_up_to_the_sample_size(probabilities, expected):
+    assert joint_draw.fit_to_sample_size(probabilities, 2) == pytest.approx(expected, abs=1e-4)

@@ -35,8 +35,8 @@ def compute_log2_isolation_bound(probabilities: Collection[float], roster: Roste
     """Bound the probability that a combination of the covered sums holds only two organizations.
 
     `probabilities` has one item for each site that can be drawn: its probability given all earlier
-    samples. The bound assumes an honest leader, and that a third of the sites drop out,
-    independently of the sample. The module's docstring derives it.
+    samples. They add up to the sample size. The bound assumes an honest leader, and that a third
+    of the sites drop out, independently of the sample. The module's docstring derives it.
     """
     site_counts = Counter(site.organization for site in roster.sites if not site.is_revoked)
     free_count = COVERED_SUM_COUNT + sum(count for _, count in site_counts.most_common(2))

@@ -44,6 +44,9 @@ _UNALIGNED_UTILIZATION = 0.8
 """Of a capacity. Without a common period, only spare capacity lets a site change its job."""
 _SCALING_STEP_COUNT = 8
 _RELEASE_STEP_COUNT = 16
+_MAX_PROBABILITY = 1 - 1e-9
+"""Keeps the odds finite."""
+_MAX_LOG_ODDS_FACTOR = 60.0
 _UNMEASURED_RATES = Rates()
 
 
@@ -258,7 +261,8 @@ class JointDraw:
             )
             batch_size = math.ceil(len(contended_sites) / _RELEASE_STEP_COUNT)
             for start in range(0, len(contended_sites), batch_size):
-                if are_samples_random_enough(probabilities.values(), roster):
+                values = fit_to_sample_size(probabilities.values(), own_demand.sample_size)
+                if are_samples_random_enough(values, roster):
                     break
                 probabilities |= dict.fromkeys(contended_sites[start : start + batch_size], uniform)
         return probabilities
@@ -325,6 +329,25 @@ def _condition_on_samples(
     }
 
 
+def fit_to_sample_size(probabilities: Collection[float], sample_size: int) -> list[float]:
+    """Return the probabilities that the first `sample_size` sites of `rank_sites` really have.
+
+    A fixed size multiplies all odds by one factor, up to certainty if no other site can be drawn.
+    """
+    counts = Counter(min(value, _MAX_PROBABILITY) for value in probabilities)
+
+    def scale_odds(value: float, log_factor: float) -> float:
+        weight = value * math.exp(log_factor)
+        return weight / (weight + 1 - value)
+
+    low, high = -_MAX_LOG_ODDS_FACTOR, _MAX_LOG_ODDS_FACTOR
+    while high - low > 1e-6:
+        middle = (low + high) / 2
+        total = sum(count * scale_odds(value, middle) for value, count in counts.items())
+        low, high = (middle, high) if total < sample_size else (low, middle)
+    return [item for value, count in counts.items() for item in [scale_odds(value, high)] * count]
+
+
 def rank_sites(probabilities: Mapping[int, float], generator: random.Random) -> list[int]:
     """Order the sites so that a sample of the first ones has these probabilities (Pareto sampling).
 
@@ -332,7 +355,7 @@ def rank_sites(probabilities: Mapping[int, float], generator: random.Random) -> 
     """
 
     def draw_key(index: int) -> float:
-        value, probability = generator.random(), min(probabilities[index], 1 - 1e-9)
+        value, probability = generator.random(), min(probabilities[index], _MAX_PROBABILITY)
         return value / (1 - value) * (1 - probability) / probability
 
     return sorted((index for index in sorted(probabilities) if probabilities[index]), key=draw_key)
