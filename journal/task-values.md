@@ -40,3 +40,10 @@ A plain pair could mean a ratio or two sums, and either guess can give a wrong n
 
 A site downloads one model at a time into memory, as a background transfer, and checks it against the signed digest. Deltas between the evaluated versions would save bytes only for close versions.
 They would need the trainer's cache to move backward, or a second cache, and were not built. If the trainer's cache holds the digest, nothing is downloaded, and a frozen part is shared in memory.
+
+Two faults of the first version:
+
+- When one site failed, the task ended while its group's other sites still downloaded. Their requests then got "not found", which the connection answers by changing nodes. They reconnected
+  for the 30 s for which a site retains a task, which would have cost them rounds. A model's download now never changes the node.
+- `context.deadline` was fixed before the downloads, and `context.version` of a sum was the node's unverified head. A coordinator could vary both by site, and so make a function that depends on them
+  return zeros at all but one site of a group. Both now follow from the signed request alone.

@@ -129,8 +129,8 @@ def test_versions_tags_and_files_are_compared_in_one_sum(federation, tmp_path):
     assert [(item["version"], item["metrics"]) for item in evaluation["models"]] == [
         (0, {"error": get_error(0), "none": None, "seen": 0}),
         (2, {"error": pytest.approx(get_error(2), abs=1e-4), "none": None, "seen": 10}),
-        (None, {"error": get_error(0.5), "none": None, "seen": pytest.approx(70, abs=5)}),
-        (None, {"error": get_error(0, 2 * BASE), "none": None, "seen": pytest.approx(70, abs=5)}),
+        (None, {"error": get_error(0.5), "none": None, "seen": 0}),
+        (None, {"error": get_error(0, 2 * BASE), "none": None, "seen": 0}),
     ]
     assert evaluation in read_json_output("evaluations", federation.path / "sites/site-4")
     assert "undefined" in run_command("evaluations", federation.path).stdout

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import psutil
@@ -16,16 +17,20 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from secagg import Ratio, TrainContext, load_state, save_state
-from secagg.errors import ConfigurationError
+from secagg.concurrency import Notifier
+from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.evaluation import compute_metrics, encode_metrics, join_model_metrics
 from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.task_values import InvalidValuesError, decode_sums
+from secagg.protocol.tasks.request import TaskModel
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import create_blob_ref
 from secagg.site.models.frozen_cache import FrozenPart, ModelWithFrozenPart
 from secagg.site.processes.function_client import FunctionClient
 from secagg.site.processes.function_commands import create_function_commands, parse_function_options
+from secagg.site.tasks.models import EvaluationModels
 from secagg.site.training import TrainerError
+from secagg.transport.errors import ErrorCode, RequestError
 from tests.support.commands import read_json_output, run_command
 from tests.support.federations import create_small_federation
 from tests.support.polling import wait_until
@@ -48,6 +53,9 @@ def count(context):
         time.sleep(1000)
     secagg.save_state(context, b"from the task")
     return {"count": 7.31e60 if action == "overflow" else 29, "niceness": os.nice(0)}
+
+def get_deadline(context):
+    return {"deadline": context.deadline}
 
 def evaluate(model, context):
     model["weight"] += 1
@@ -152,6 +160,36 @@ async def test_missing_function_is_a_configuration_error(directory):
 
     with pytest.raises(ConfigurationError, match=r"evaluator module 'functions' .* no function"):
         await FunctionClient(directory, command).run()
+
+
+@run_in_event_loop
+async def test_budget_of_a_call_starts_with_the_call(directory, tmp_path):
+    async with run_client(directory, ["deadline=functions:get_deadline"]) as client:
+        started_at = time.time()
+        values = await client.call_function(create_context(tmp_path), None, 5000)
+
+    assert started_at <= decode_sums(*values)["deadline"] - 5000 <= time.time()
+
+
+@pytest.mark.parametrize(
+    "error", [RequestError(ErrorCode.NOT_FOUND, "no open task"), UnavailableError("reset")]
+)
+@run_in_event_loop
+async def test_failed_download_of_a_model_is_not_blamed_on_the_node(error, tmp_path):
+    """`connection.call` would change the site's node after a few errors."""
+    job = mock.Mock()
+    job.connection.changed = Notifier()
+    job.connection.heartbeat_seconds = 1
+    job.connection.call = lambda operation: operation(mock.Mock())
+    job.connection.client.open_response.side_effect = error
+    job.link.download.wait_for_turn = mock.AsyncMock()
+    item = TaskModel("1", 1, create_blob_ref(0, b"model"))
+
+    task = asyncio.create_task(EvaluationModels(job, tmp_path).fetch_model(item))
+    await wait_until(lambda: task.done() or job.connection.client.open_response.call_count > 1)
+
+    assert task.cancel()
+    job.connection.move_to_next_node.assert_not_called()
 
 
 def test_site_check_calls_the_functions_without_a_trainer(directory, tmp_path):

@@ -5,30 +5,37 @@ on any node, and holds no bandwidth for long. It pauses outside the site's avail
 """
 
 import asyncio
-import functools
+import logging
 import weakref
 from collections.abc import Callable
 
 import aiohttp
 
 from secagg.concurrency import get_monotonic_time, run_until_first_returns
-from secagg.errors import ProtocolError
+from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.messages import Endpoint
 from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.link import Direction, Link
 from secagg.site.network.link_queue import PreemptedError
 from secagg.transport.errors import ErrorCode, RequestError
 
+logger = logging.getLogger(__name__)
+
 MIN_RANGE_BYTES = 2**20
 _MAX_RANGE_BYTES = 64 * 2**20
 _RANGE_SECONDS = 5.0
 _BUSY_RETRY_SECONDS = 0.05
+_FAILURE_RETRY_SECONDS = 0.5
 _range_locks: weakref.WeakKeyDictionary[Direction, asyncio.Lock] = weakref.WeakKeyDictionary()
 """A job's downlink has only one background transfer at a time."""
 
 
 class BackgroundDownloader:
-    def __init__(self, connection: JobConnection, link: Link) -> None:
+    def __init__(
+        self, connection: JobConnection, link: Link, *, changes_nodes: bool = True
+    ) -> None:
+        """Without `changes_nodes`, a failure is retried on the node that the site's rounds use."""
+        self._changes_nodes = changes_nodes
         self._connection = connection
         self._downlink = link.download
         self._clock = link.clock
@@ -45,7 +52,19 @@ class BackgroundDownloader:
         """Pass some of the file's bytes from `get_offset()` on to `append`, or none if busy."""
         changed = self._connection.changed
         await changed.wait_until(lambda: self._clock.is_open)
-        download = functools.partial(self._download_range, get_path, size, get_offset, append)
+
+        async def download(endpoint: Endpoint) -> None:
+            try:
+                await self._download_range(get_path, size, get_offset, append, endpoint)
+            except (UnavailableError, RequestError) as error:
+                is_refused = (
+                    isinstance(error, RequestError) and error.code is not ErrorCode.NOT_FOUND
+                )
+                if self._changes_nodes or is_refused:
+                    raise
+                logger.debug("a background download failed: %s", error)
+                await asyncio.sleep(_FAILURE_RETRY_SECONDS)
+
         try:
             async with _range_locks.setdefault(self._downlink, asyncio.Lock()):
                 await run_until_first_returns(

@@ -58,11 +58,12 @@ class FunctionClient:
                 self._is_imported.clear()
 
     async def call_function(
-        self, context: TrainContext, model: Model | None = None
+        self, context: TrainContext, model: Model | None = None, budget_seconds: float | None = None
     ) -> EncodedValues:
         """Raise TrainerError unless the function returns valid values by `context.deadline`.
 
         An evaluator needs `model`. The default `context.data_directory` is that of the trainer.
+        With `budget_seconds`, the function is told the deadline of that time after its own start.
         """
         if context.data_directory is None:
             job_directory = self._directory.get_job_directory(self.command.job).absolute()
@@ -75,6 +76,8 @@ class FunctionClient:
                 await self._is_imported.wait()
                 import_timeout_seconds = max(timeout_seconds, _MIN_IMPORT_TIMEOUT_SECONDS)
                 await self._child.wait_until_ready(import_timeout_seconds)
+                if budget_seconds is not None:
+                    context = replace(context, deadline=time.time() + budget_seconds)
                 try:
                     return _read_values(await self._exchange_packets(context, model))
                 except BaseException:

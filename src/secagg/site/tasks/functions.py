@@ -13,6 +13,9 @@ from secagg.site.tasks.interface import TaskCall
 from secagg.site.tasks.models import EvaluationModels
 from secagg.site.training import TrainContext, TrainerError
 
+_BUDGET_FRACTION = 0.5
+"""Of the task's timeout. The rest is for imports and downloads."""
+
 
 class ProcessFunctions:
     """Implements `TaskFunctions`."""
@@ -36,7 +39,7 @@ class ProcessFunctions:
         request = call.request
         if not request.is_evaluation:
             return await self._functions.tasks[request.name].call_function(
-                self._create_context(call, None)
+                self._create_context(call, None), None, _get_budget_seconds(request)
             )
         async with self._evaluation_locks[request.job]:
             models = EvaluationModels(call.job, self._directory.get_job_directory(request.job))
@@ -48,13 +51,22 @@ class ProcessFunctions:
     ) -> EncodedValues:
         model, context = await models.fetch_model(item), self._create_context(call, item.version)
         try:
-            return await self._functions.evaluators[call.request.job].call_function(context, model)
+            return await self._functions.evaluators[call.request.job].call_function(
+                context, model, _get_budget_seconds(call.request)
+            )
         except TrainerError as error:
             raise TrainerError(error.reason, f"model {item.label}: {error}") from error.__cause__
 
     def _create_context(self, call: TaskCall, version: int | None) -> TrainContext:
-        """A sum and a candidate have no `version`, and get the newest one."""
-        if version is None:
-            version = status.head_version if (status := call.job.connection.status) else 0
+        """A sum and a candidate get version 0, because a coordinator could vary the newest one."""
         site_id = self._directory.config.name
-        return TrainContext(site_id, version, call.deadline, config=call.request.config)
+        return TrainContext(site_id, version or 0, call.deadline, config=call.request.config)
+
+
+def _get_budget_seconds(request: TaskRequest) -> float:
+    """Return the time until `context.deadline`, which is the same for every site and model.
+
+    A function may stop at that deadline. If a download shortened it, later models would be scored
+    on less data, and a coordinator could leave only one site of a group time for its data.
+    """
+    return _BUDGET_FRACTION * request.timeout_seconds / max(1, len(request.models))

@@ -37,8 +37,8 @@ _MAX_DOWNLOAD_COUNT = 3
 
 class EvaluationModels:
     def __init__(self, job: JobAccess, job_directory: Path) -> None:
-        self._connection = job.connection
-        self._downloader = BackgroundDownloader(job.connection, job.link)
+        # No node serves the files of an ended task, which must not cost the site its connection.
+        self._downloader = BackgroundDownloader(job.connection, job.link, changes_nodes=False)
         self._job_directory = job_directory
         self._stored_parts = DiskFrozenCache(job_directory / _FROZEN_DIRECTORY_NAME)
         self._frozen_part: FrozenPart | None = None
@@ -63,7 +63,6 @@ class EvaluationModels:
                 return await load(blob)
             except ProtocolError as error:
                 logger.warning("repeating the download of a model to evaluate: %s", error)
-                self._connection.move_to_next_node()
         return await load(blob)
 
     async def _download_file(
