@@ -182,5 +182,5 @@ def test_peak_is_the_window_with_the_most_bytes():
         )
     )
 
-    assert usage.find_peak("bytes_from_sites", 0, 6, window_seconds=2) == (4, 9)
+    assert usage.measure_peak_rate("bytes_from_sites", 0, 6, window_seconds=2) == 9
     assert usage.measure_last_rate("bytes_from_sites", window_seconds=2) == 20

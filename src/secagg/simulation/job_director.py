@@ -1,7 +1,6 @@
 """Follows the attempts of one job, and triggers the faults that name that job."""
 
 import asyncio
-import contextlib
 import math
 import time
 from collections import defaultdict
@@ -11,6 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from secagg.concurrency import wait_for_event
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.operations import AttemptRecord
@@ -181,7 +181,9 @@ class JobDirector:
                 index: fault.progress for index, fault in faults.items() if fault.phase == phase
             }
             if phase == "peak":
-                self._shared.tasks.create_task(self._inject_at_peak(attempt, [*progress_by_index]))
+                self._shared.tasks.create_task(
+                    self._inject_at_peak(attempt, PendingFaults(progress_by_index))
+                )
             elif phase == "publish":
                 self._publish_faults[attempt] = PendingFaults(progress_by_index)
             else:
@@ -213,25 +215,25 @@ class JobDirector:
         )
         self._shared.fleet.broadcast_message(DisarmPhase(attempt, phase, self.name))
 
-    async def _inject_at_peak(self, attempt: int, indexes: list[int]) -> None:
-        """Wait as long as all jobs' uploads took to peak after the previous attempt's opening.
+    async def _inject_at_peak(self, attempt: int, faults: PendingFaults) -> None:
+        """The progress is the rate of all jobs' uploads, divided by its peak in the last period.
 
-        The wait ends earlier if this attempt's uploads end. The recorded progress is the current
-        rate of the uploads, as a fraction of that peak.
+        A fault whose progress is not reached is injected when this attempt's uploads end.
         """
-        opened_at = self._opening_times[attempt]
-        previous_opened_at = self._opening_times.get(attempt - 1, opened_at)
+        history, opened_at = self._shared.history, self._opening_times[attempt]
         window_seconds = get_peak_window_seconds(self.settings.round_seconds)
-        peak_time, peak_rate = UsageReporter(self._shared.history).find_peak(
-            "bytes_from_sites", previous_opened_at, opened_at, window_seconds
+        peak_rate = UsageReporter(history).measure_peak_rate(
+            "bytes_from_sites",
+            self._opening_times.get(attempt - 1, opened_at),
+            opened_at,
+            window_seconds,
         )
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(peak_time - previous_opened_at + opened_at - time.time()):
-                await self._upload_ends[attempt].wait()
-        rate = UsageReporter(self._shared.history).measure_last_rate(
-            "bytes_from_sites", window_seconds
-        )
-        await self._inject_faults(attempt, indexes, rate / peak_rate if peak_rate else 0.0)
+        while (target := faults.next_progress) is not None:
+            await wait_for_event(self._upload_ends[attempt], window_seconds / 5)
+            rate = UsageReporter(history).measure_last_rate("bytes_from_sites", window_seconds)
+            progress = rate / peak_rate if peak_rate else 0.0
+            if progress >= target or self._upload_ends[attempt].is_set():
+                await self._inject_faults(attempt, faults.pop_next_indexes(), progress)
 
     def _observe_publication(self, attempt: int) -> None:
         if attempt in self._published_attempts or attempt not in self._plans:

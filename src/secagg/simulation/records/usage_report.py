@@ -77,19 +77,19 @@ class UsageReporter:
         for name in ("bytes_from_sites", "bytes_to_sites", "peer_bytes"):
             fields[name] = round(self._measure_increase(name, start_time, end_time))
         for name in ("from_sites", "to_sites"):
-            _, rate = self.find_peak(f"bytes_{name}", start_time, end_time, window_seconds)
+            rate = self.measure_peak_rate(f"bytes_{name}", start_time, end_time, window_seconds)
             fields[f"peak_mbps_{name}"] = 8e-6 * rate
         return fields
 
-    def find_peak(
+    def measure_peak_rate(
         self, name: str, start_time: float, end_time: float, window_seconds: float
-    ) -> tuple[float, float]:
-        """Return the middle and the rate of the window in which column `name` grew the most."""
+    ) -> float:
+        """Return the highest growth rate of column `name`, of the windows centered in that time."""
         times, values = self._columns["time"], self._columns[name]
         middles = np.append(times[(start_time <= times) & (times < end_time)], end_time)
         stops = np.interp(middles + window_seconds / 2, times, values)
         rates = (stops - np.interp(middles - window_seconds / 2, times, values)) / window_seconds
-        return float(middles[rates.argmax()]), float(rates.max())
+        return float(rates.max())
 
     def measure_last_rate(self, name: str, window_seconds: float) -> float:
         end_time = self._columns["time"][-1]
