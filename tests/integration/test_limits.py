@@ -200,6 +200,8 @@ def test_malformed_requests_are_refused_before_their_body(create_deployment):
         format_request(put, f"Content-Length: {size - 1}"): 400,
         format_request(f"PUT {path}?offset=9", f"Content-Length: {size - 9}"): 409,
         format_request(put, f"Content-Length: {size}") + bytes(size): 400,
+        format_request(f"PUT {path}/ending?offset=0", f"Content-Length: {size}"): 413,
+        format_request(f"PUT {path}/ending?offset=0", "Content-Length: 0"): 400,
     }
 
     statuses = {request: get_http_status(directory, request) for request in expected_statuses}

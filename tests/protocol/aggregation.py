@@ -45,8 +45,10 @@ def get_mask_seed(position):
     return random.Random(position).randbytes(16)
 
 
-def create_ending(upload_format, update, seeds, vector_checksum):
-    trailer = upload_format.trailer.encode_update(update, vector_checksum, group_key=bytes(16))
+def create_ending(upload_format, update, seeds, vector_checksum, counter_indexes):
+    trailer = upload_format.trailer.encode_update(
+        update, vector_checksum, group_key=bytes(16), plane_counter_indexes=counter_indexes
+    )
     return upload_format.trailer.mask_trailer(trailer, seeds) + bytes(upload_format.bundle_size)
 
 
@@ -66,6 +68,8 @@ class Aggregation:
     seed: int = 0
     previous: Model | None = None
     """The version before the base, for server momentum."""
+    slice_limits: dict | None = None
+    """By position. Unless this is None, the narrow uploads have bit planes."""
 
     def __post_init__(self):
         size = len(self.results)
@@ -116,6 +120,7 @@ class Aggregation:
             narrow_positions=[item for item in self.narrow_positions if item in self.bound_set],
             metric_names=("loss",),
             missed_floor_count=self.missed_floor_count,
+            has_planes=self.slice_limits is not None,
         )
         encoded = encode(replace(encoding, **encoding_changes))
         return UploadFormat(self.membership.create_context(), encoded, self.base)
@@ -136,8 +141,10 @@ class Aggregation:
         total = PartialSum(upload_format)
         with seed_urandom(self.seed + 1):
             for position in self.survivors:
-                upload = read_upload(self.create_upload(upload_format, position))
-                assert total.add_upload(position, io.BytesIO(upload).read) is not None
+                upload = self.create_upload(upload_format, position)
+                if position in (self.slice_limits or {}):
+                    upload.limit_slices(self.slice_limits[position])
+                assert total.add_upload(position, io.BytesIO(read_upload(upload)).read) is not None
         restored = PartialSum(upload_format)
         restored.add_partial_sums([total.pack()])
         return restored

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from secagg.protocol.vector.encoding import PHASE_COUNT
+from secagg.protocol.vector.bit_planes import PHASE_COUNT
 from tests.protocol.aggregation import Aggregation, create_gaussian_results
 
 SITE_COUNT, VALUE_COUNT = 600, 2**16

@@ -127,7 +127,7 @@ def compute_production_values():
         bundle = create_upload_bundle(context, POSITION, SECRET, {2: OTHER_SECRET}, binding)
         upload_format = UploadFormat(context, ENCODING, model)
 
-        def create_ending(checksum):
+        def create_ending(checksum, counter_indexes):
             fields = upload_format.trailer.encode_update(update, checksum, group_key=GROUP_KEY)
             return upload_format.trailer.mask_trailer(fields, trailer_seeds) + bundle
 

@@ -107,7 +107,7 @@ def create_production_parts():
     context.policy = get_membership(3, 3).policy
     upload_format = UploadFormat(context, VECTORS["encoding"], base)
 
-    def create_ending(checksum):
+    def create_ending(checksum, counter_indexes):
         checksums.append(checksum.to_bytes(8, "little"))
         return bytes(upload_format.trailer.size + upload_format.bundle_size)
 

@@ -69,7 +69,10 @@ class Job(SiteObserver):
     async def upload(self):
         await asyncio.sleep(self.start)
         upload = SimpleNamespace(
-            size=self.size, digest=b"", read_from=lambda offset: BLOCK[: self.size - offset]
+            size=self.size,
+            digest=b"",
+            planes=None,
+            read_from=lambda offset: BLOCK[: self.size - offset],
         )
         await UploadTransfer(self, self, self.link.upload, b"run", upload).send_until_cancelled()
 
@@ -234,3 +237,18 @@ def test_hung_probe_of_one_job_does_not_block_the_upload_of_another():
         return job.ended_at
 
     assert run_virtually(run_site()) == pytest.approx(106, abs=1)
+
+
+def test_link_has_spare_time_only_for_one_job_and_before_the_deadline():
+    async def list_flags():
+        site, first, second = Site(), Job(20, deadline=500), Job(20, deadline=900)
+        first.join_site(site)
+        flags = [first.link.upload.has_spare_time]
+        second.join_site(site)
+        flags.append(first.link.upload.has_spare_time)
+        second.status = replace(second.status, run=None)
+        flags.append(first.link.upload.has_spare_time)
+        first.link.set_deadline(first.status.run, 2)
+        return [*flags, first.link.upload.has_spare_time]
+
+    assert asyncio.run(list_flags()) == [True, False, True, False]

@@ -30,7 +30,10 @@ class Cluster(SiteObserver):
         self.events, self.bytes_left_by_chunk, self.polled_nodes = [], [], []
         self.error_code_by_request = {}
         upload = SimpleNamespace(
-            size=len(UPLOAD), digest=b"digest", read_from=lambda offset: UPLOAD[offset:]
+            size=len(UPLOAD),
+            digest=b"digest",
+            planes=None,
+            read_from=lambda offset: UPLOAD[offset:],
         )
         self.transfer = UploadTransfer(self, self, Link(self, self).upload, b"run", upload)
 

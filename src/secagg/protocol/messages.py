@@ -90,6 +90,8 @@ class Status(Message, frozen=True, kw_only=True):
     upload_state: UploadState = UploadState.PENDING
     exclusion: Exclusion | None = None
     """Why the site can no longer become a survivor of `run`, if the leader has committed that."""
+    slice_limit: Count | None = None
+    """The site omits the later slices of its bit planes, unless it has begun to send them."""
     is_in_next_sample: bool = False
     prefetch_delay_seconds: Seconds | None = None
     """After this time a fast link fetches the head too, because the opening awaits slow ones."""
@@ -238,6 +240,8 @@ class Report(Message, frozen=True, kw_only=True):
     """Of the verified frozen part that the site holds."""
     upload_bytes_left: Count | None = None
     """None before the upload starts; 0 once a node holds all of it."""
+    upload_offset: Count = 0
+    """Of an upload with bit planes: the site omits no byte before this offset."""
     download_rate: Count = 0
     upload_rate: Count = 0
     peak_download_rate: Count = 0

@@ -272,9 +272,12 @@ class Participant(MaskingSite):
         if context.policy.is_private:
             described_update = PublicUpdate(len(reported.base_model.tensors))
 
-        def create_ending(vector_checksum: int) -> bytes:
+        def create_ending(vector_checksum: int, counter_indexes: list[int]) -> bytes:
             trailer = upload_format.trailer.encode_update(
-                described_update, vector_checksum, group_key=group_key
+                described_update,
+                vector_checksum,
+                group_key=group_key,
+                plane_counter_indexes=counter_indexes,
             )
             binding = get_self_mask_binding(request.participants, upload_format.encoding_digest)
             bundle = create_upload_bundle(

@@ -177,6 +177,7 @@ class JobAgent:
             download_bytes_left=self._downloader.bytes_left,
             frozen_digest=self._frozen.held_blob.digest if self._frozen.held_blob else None,
             upload_bytes_left=self._runs.upload_bytes_left,
+            upload_offset=self._runs.upload_offset,
             certificate_expires_at=self._credentials.expires_at,
             process_ids=status.process_ids if status else (),
             signed_incarnation=known.signed_incarnation if is_other_recovery else b"",

@@ -378,6 +378,7 @@ class SessionHub:
             recovery_nonce=state.recovery_nonce,
             upload_state=self._get_upload_state(view, position),
             exclusion=run.state.exclusions.get(position) if run and position is not None else None,
+            slice_limit=run.get_slice_limit(position) if run else None,
             is_in_next_sample=is_in_next_sample,
             prefetch_delay_seconds=view.get_prefetch_delay(
                 session.index, self._follower.hints.prefetch_seconds
@@ -517,7 +518,7 @@ class SessionHub:
         announced = view.next_sample ^ previous.next_sample
         if old_run is None or run is None:
             return announced
-        if old_run.step != run.step:
+        if old_run.step != run.step or old_run.state.slice_limits != run.state.slice_limits:
             return [*sample, *old_run.context.sample, *announced]
         has_changed = (run.committed != old_run.committed) | (run.reporters != old_run.reporters)
         positions = [*np.flatnonzero(has_changed).tolist(), *cut_off]

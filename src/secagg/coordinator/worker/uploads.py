@@ -5,6 +5,7 @@ import contextlib
 
 from aiohttp import web
 
+from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.http import (
     create_response,
     get_content_length,
@@ -24,7 +25,11 @@ from secagg.coordinator.worker.admission import Admission
 from secagg.protocol.messages import MAX_PROBE_BYTES, UploadProgress
 from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.rounds.view import RunView
+from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.errors import ErrorCode, RequestError
+
+_ENDING_POLL_COUNT = 8
+"""For each interval at which a worker writes its slow uploads. Another worker may be the writer."""
 
 
 class UploadHandlers:
@@ -42,6 +47,7 @@ class UploadHandlers:
         return [
             web.post("/v1/uploads/{run}", self.begin_upload),
             web.put("/v1/uploads/{run}", self.receive_upload),
+            web.put("/v1/uploads/{run}/ending", self.receive_ending),
             web.post("/v1/probe", self.receive_probe),
         ]
 
@@ -88,6 +94,37 @@ class UploadHandlers:
         async with self._staging.get_run(run).open_appender(upload.slot, offset) as append_bytes:
             with self._ingest.track_transfer(upload, offset) as transfer:
                 await self._write_body(request, run, upload, transfer, append_bytes)
+        await self._ingest.complete_upload(upload)
+        return web.Response()
+
+    async def receive_ending(self, request: web.Request) -> web.Response:
+        """The body follows the vector, whose slices from `offset` on are omitted, and so zeros.
+
+        The last bytes before `offset` may still be arriving on the site's other connection.
+        """
+        run, upload = await self._authorize(request)
+        offset, files = parse_integer(request, "offset"), self._staging.get_run(run)
+        *slice_offsets, vector_size = run.upload_format.list_slice_offsets(upload.slot)
+        ending_size = run.upload_format.get_upload_size(upload.slot) - vector_size
+        ending = await read_body(request, ending_size)
+        if offset not in slice_offsets or len(ending) != ending_size:
+            raise RequestError(
+                ErrorCode.BAD_REQUEST,
+                f"offset={offset} must be that of a slice, and Content-Length={len(ending)} "
+                f"must be {ending_size}",
+            )
+        timeout_at = get_monotonic_time() + get_stall_seconds(run)
+        while await asyncio.to_thread(files.get_size, upload.slot) < offset:
+            if get_monotonic_time() > timeout_at:
+                raise RequestError(
+                    ErrorCode.WRONG_OFFSET, f"the upload ends before offset={offset}"
+                )
+            await asyncio.sleep(get_chunk_seconds(run.attempt.settings) / _ENDING_POLL_COUNT)
+            self._validate_open_slot(upload)
+        async with files.open_appender(upload.slot, offset) as append_bytes:
+            for start in range(offset, vector_size, PIECE_BYTES):
+                await append_bytes(start, bytes(min(PIECE_BYTES, vector_size - start)))
+            await append_bytes(vector_size, ending)
         await self._ingest.complete_upload(upload)
         return web.Response()
 

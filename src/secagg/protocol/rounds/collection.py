@@ -230,7 +230,7 @@ class PhaseCollection:
             report = self._presence.get_report(view.context.sample[position])
             upload_size = report.upload_bytes_left
             if report.run != view.state.digest or upload_size is None:
-                upload_size = view.upload_format.get_upload_size(position)
+                upload_size = view.upload_format.get_planned_size(position)
             demands = [(self.get_upload_deadline(position), (0, upload_size))]
             self._update_lateness(position, report, demands, now)
             if position not in self._late_since and self.get_exclusion(position, now) is None:

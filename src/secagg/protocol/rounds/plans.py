@@ -12,6 +12,10 @@ from secagg.protocol.vector.planning import plan_encoding
 from secagg.protocol.vector.size_report import SizeSummary
 from secagg.protocol.wire import encode, list_positions
 
+MIN_PLANE_UPLOAD_BYTES = 2**24
+"""A smaller upload has fewer blocks than a plane has slices, and its planes fit into the socket's
+buffers before a limit can arrive."""
+
 
 def get_forecast(view: StateView, run: RunView) -> Forecast | None:
     """Return the forecast unless the model's header or the sample size has changed since."""
@@ -27,11 +31,16 @@ def plan_uploads(
     sizes: SizeSummary,
     bounds: Bounds,
     positions: Sequence[int],
+    *,
+    is_early: bool = False,
 ) -> bytes:
-    """Plan at full width first, because that upload's size decides which links are slow."""
+    """Plan at full width first, because that upload's size decides which links are slow.
+
+    Bit planes let simultaneous uploads share their noise budget. Early ones are not simultaneous.
+    """
     context = run.context
 
-    def create_plan(narrow_positions: list[int]) -> bytes:
+    def create_plan(narrow_positions: list[int], *, has_planes: bool = False) -> bytes:
         encoding = plan_encoding(
             run.base_model,
             sizes,
@@ -43,6 +52,7 @@ def plan_uploads(
             group_key_digest=run.state.group_key_digest,
             missed_floor_count=get_missed_floor_count(view.state),
             concentrated_tensors=list_concentrated_tensors(view.state),
+            has_planes=has_planes,
         )
         return encode(encoding)
 
@@ -50,7 +60,10 @@ def plan_uploads(
     upload_size = UploadFormat(context, plan, run.base_model).get_upload_size(positions[0])
     reports = {item: presence.get_report(context.sample[item]) for item in positions}
     narrow_positions = view.pacing.scale_uploads(upload_size).select_narrow_positions(reports)
-    return create_plan(narrow_positions) if narrow_positions else plan
+    has_planes = (
+        not is_early and len(narrow_positions) > 1 and upload_size >= MIN_PLANE_UPLOAD_BYTES
+    )
+    return create_plan(narrow_positions, has_planes=has_planes) if narrow_positions else plan
 
 
 def plan_early_uploads(
@@ -59,7 +72,7 @@ def plan_early_uploads(
     """Any participant may still report, so the plan holds the rounding noise of all of them."""
     bounds = forecast.predict_bounds(run.base_model)
     positions = list_positions(run.participants)
-    return plan_uploads(view, run, presence, forecast.sizes, bounds, positions)
+    return plan_uploads(view, run, presence, forecast.sizes, bounds, positions, is_early=True)
 
 
 def find_early_plan_error(

@@ -141,6 +141,8 @@ class Run(Document, frozen=True, kw_only=True):
 
     encoding: bytes = b""
     """The plan. An early one is committed with `early_limits`."""
+    slice_limits: bytes = b""
+    """By position: the slices of its bit planes after which a narrow site stops."""
     checkpoints: tuple[Checkpoint, ...] = ()
     """No two have a member in common. Their union is the survivor set."""
 

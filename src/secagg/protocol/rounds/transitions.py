@@ -393,6 +393,10 @@ def commit_checkpoint(view: StateView, checkpoint: Checkpoint) -> Proposal | Non
     return Proposal(_update_run(view.state, run_view, checkpoints=(*others, checkpoint)))
 
 
+def limit_slices(state: ClusterState, view: RunView, slice_limits: bytes) -> Proposal:
+    return Proposal(_update_run(state, view, slice_limits=slice_limits))
+
+
 def freeze_survivors(
     state: ClusterState, view: RunView, exclusions: Exclusions, cutoff_at: float | None, now: float
 ) -> Proposal:

@@ -186,10 +186,16 @@ class RunView:
         """Available once the plan is committed."""
         return UploadFormat(self.context, self.state.encoding, self.base_model)
 
+    def get_slice_limit(self, position: int | None) -> int | None:
+        limits = self.state.slice_limits
+        if position is None or not limits or not self.upload_format.is_narrow(position):
+            return None
+        return limits[position]
+
     @cached_property
     def upload_sizes(self) -> list[int]:
         """The distinct sizes of the planned uploads in bytes, in ascending order."""
-        return sorted(set(map(self.upload_format.get_upload_size, list_positions(self.uploaders))))
+        return sorted(set(map(self.upload_format.get_planned_size, list_positions(self.uploaders))))
 
     @cached_property
     def reveal_tables(self) -> RevealTables:

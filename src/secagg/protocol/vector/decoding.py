@@ -21,8 +21,9 @@ from secagg.protocol.membership import Policy
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.privacy.rounding import plan_private_rounding
 from secagg.protocol.sharing.keys import derive_key
+from secagg.protocol.vector.bit_planes import PHASE_COUNT
 from secagg.protocol.vector.delta import encode_block, encode_delta_header
-from secagg.protocol.vector.encoding import PHASE_COUNT, WORD_BITS, UploadFormat
+from secagg.protocol.vector.encoding import WORD_BITS, UploadFormat
 from secagg.protocol.vector.error_bounds import ErrorBounds
 from secagg.protocol.vector.grid import Grid
 from secagg.protocol.vector.model import BLOCK_VALUES, Model, Segment
@@ -89,6 +90,11 @@ def plan_decoding(
     totals = upload_format.trailer.decode_totals(upload_format.trailer.to_bytes(trailer))
     if totals is None or _exceeds_plan(upload_format, totals):
         return CHECKSUM_FAILURE
+    if planes := upload_format.planes:
+        narrow_count = sum(map(upload_format.is_narrow, survivor_positions))
+        site_counts = planes.list_site_counts(totals.plane_counters)
+        if any(item.total() != narrow_count for item in site_counts):
+            return CHECKSUM_FAILURE
     if 0 < totals.changed_site_count < policy.min_changed_sites:
         return DecodingFailure(
             AbortReason.TOO_FEW_CHANGED,

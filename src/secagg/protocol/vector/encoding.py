@@ -5,6 +5,7 @@ import struct
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 from blake3 import blake3
 from xxhash import xxh3_128
@@ -15,8 +16,9 @@ from secagg.protocol.kernel import SEED_BYTES, get_packed_size
 from secagg.protocol.privacy.scale import PrivateScale
 from secagg.protocol.settings import MAX_METRIC_COUNT
 from secagg.protocol.sharing.shares import get_upload_bundle_size
+from secagg.protocol.vector.bit_planes import PHASE_COUNT, BitPlanes
 from secagg.protocol.vector.model import BLOCK_VALUES, Model, Segment
-from secagg.protocol.vector.noise import Noise, compute_noise
+from secagg.protocol.vector.noise import Noise, compute_noise, compute_truncation_noise
 from secagg.protocol.vector.trailer import TrailerFormat
 from secagg.protocol.wire import (
     Document,
@@ -31,7 +33,6 @@ MIN_STEP, MAX_STEP = 2.0**-1074, 2.0**1000
 WORD_BITS = 32
 MAX_SUM_BITS = 62
 MAX_DROPPED_BITS = 8
-PHASE_COUNT = 16
 UPLOAD_DIGEST_BYTES = 16
 SUM_POSITION = -1
 """No site has this position, so its layout has the full width, like that of a partial sum."""
@@ -56,6 +57,12 @@ class Encoding(Document, frozen=True, kw_only=True):
     """In this many of every `PHASE_COUNT` blocks, a narrow site drops one bit less.
 
     The sites take turns, so every block gains alike, and an upload's mean width is fractional.
+    """
+    min_dropped_bits: int = 0
+    max_dropped_bits: int = 0
+    """Unless this is 0, narrow sites send bit planes, and drop between these two numbers of bits.
+
+    The two fields above then give the planned slice; see `bit_planes`.
     """
     metric_names: tuple[str, ...] = ()
     group_key_digest: bytes = b""
@@ -100,11 +107,20 @@ class PackedRange:
         return self.byte_offset + get_packed_size(self.stop - self.start, self.width)
 
 
+@dataclass(frozen=True)
+class _Layout:
+    ranges_by_block: list[list[PackedRange]]
+    ranges_by_slice: list[list[PackedRange]]
+    slice_offsets: list[int]
+    """The byte offset of each slice, and then the size of the vector."""
+
+
 class UploadFormat:
     """An upload is: packed vector, masked trailer, self-mask share bundle, digest of all that.
 
     The vector has one word for each parameter, and then the high words of the segments whose sum
     is wider than one word. An upload omits the words of unchanged segments.
+    If a narrow upload has bit planes, their slices follow its last block.
     A stored partial sum is: the packed vector at full width, then the trailer.
     """
 
@@ -126,13 +142,26 @@ class UploadFormat:
         segments = list(itertools.compress(base_model.segments, segment_flags))
         self.uploaded_segments = frozenset(segments)
         narrow_positions = list_positions(context.unpack(encoding.narrow_positions))
+        self.planes: BitPlanes | None = None
+        if encoding.max_dropped_bits:
+            planned_count = PHASE_COUNT * (encoding.max_dropped_bits - encoding.dropped_bits)
+            self.planes = BitPlanes(
+                encoding.min_dropped_bits,
+                encoding.max_dropped_bits,
+                planned_slice_count=planned_count + encoding.refined_phase_count,
+            )
         self._phases = {
-            position: rank % PHASE_COUNT if encoding.refined_phase_count else 0
+            position: rank % PHASE_COUNT if encoding.refined_phase_count or self.planes else 0
             for rank, position in enumerate(narrow_positions)
         }
         seeds = blake3(b"secagg/1/checksum\0" + self.run + self.encoding_digest).digest()
         self.checksum_seed = seeds[:SEED_BYTES]
-        self.trailer = TrailerFormat(base_model, encoding.metric_names, seeds[SEED_BYTES:])
+        self.trailer = TrailerFormat(
+            base_model,
+            encoding.metric_names,
+            seeds[SEED_BYTES:],
+            plane_counter_count=self.planes.counter_count if self.planes else 0,
+        )
         self.bundle_size = get_upload_bundle_size(len(context.committee))
         # The other bits of a word absorb the errors of all sites in the next higher word.
         self.high_word_shift = WORD_BITS - 3 - context.size.bit_length()
@@ -148,7 +177,19 @@ class UploadFormat:
             start = self.word_count
             self.word_count += segment.size * (len(self.word_widths[segment.tensor_index]) - 1)
             self.high_word_offsets[segment] = range(start, self.word_count, segment.size)
-        self._layouts_by_phase: dict[int | None, tuple[list[list[PackedRange]], int]] = {}
+        self._layouts_by_phase: dict[int | None, _Layout] = {}
+
+    @cached_property
+    def narrow_ranges_by_block(self) -> list[list[tuple[int, int]]]:
+        """The first and the end index of the words of each uploaded segment of a narrow tensor."""
+        return [
+            [
+                (item.vector_offset, item.vector_offset + item.size)
+                for item in segments
+                if self.narrow_flags[item.tensor_index]
+            ]
+            for segments in self._segments_by_block
+        ]
 
     @property
     def sum_size(self) -> int:
@@ -172,7 +213,8 @@ class UploadFormat:
 
     def _validate_width(self, tensor_index: int) -> None:
         width = self.encoding.widths[tensor_index]
-        min_width = 1 + self.encoding.dropped_bits * self.narrow_flags[tensor_index]
+        dropped_bits = self.encoding.max_dropped_bits or self.encoding.dropped_bits
+        min_width = 1 + dropped_bits * self.narrow_flags[tensor_index]
         if width < min_width:
             raise ProtocolError(
                 f"tensor_index={tensor_index} is uploaded with width={width}, "
@@ -182,15 +224,28 @@ class UploadFormat:
     def is_narrow(self, position: int) -> bool:
         return position in self._phases
 
+    def get_phase(self, position: int) -> int:
+        """Only a narrow site has one."""
+        return self._phases[position]
+
     def get_dropped_bits(self, position: int, block_index: int) -> int:
-        """Return the bits that the site drops from the narrow tensors in one block."""
+        """Return the bits of the narrow tensors that one block lacks. Planes may follow it."""
         if (phase := self._phases.get(position)) is None:
             return 0
+        if self.planes:
+            return self.planes.max_dropped_bits
         is_refined = (phase + block_index) % PHASE_COUNT < self.encoding.refined_phase_count
         return self.encoding.dropped_bits - is_refined
 
-    def list_narrow_noises(self, positions: Sequence[int]) -> list[Noise]:
+    def list_narrow_noises(
+        self, positions: Sequence[int], plane_counters: Sequence[int] = ()
+    ) -> list[Noise]:
         """Return the noise of the narrow tensors in the first `PHASE_COUNT` blocks. It repeats."""
+        if self.planes:
+            return [
+                compute_truncation_noise(counts + Counter({0: len(positions) - counts.total()}))
+                for counts in self.planes.list_site_counts(plane_counters)
+            ]
         return [
             compute_noise(Counter(self.get_dropped_bits(item, block_index) for item in positions))
             for block_index in range(PHASE_COUNT)
@@ -198,21 +253,36 @@ class UploadFormat:
 
     def list_ranges_by_block(self, position: int) -> list[list[PackedRange]]:
         """Return the layout of the packed vector: for each block, its words and its high words."""
-        return self._get_layout(position)[0]
+        return self._get_layout(position).ranges_by_block
+
+    def list_ranges_by_slice(self, position: int) -> list[list[PackedRange]]:
+        """Return the rest of that layout, which is empty without bit planes."""
+        return self._get_layout(position).ranges_by_slice
+
+    def list_slice_offsets(self, position: int) -> list[int]:
+        """The last item is the end of the vector."""
+        return self._get_layout(position).slice_offsets
 
     def get_vector_size(self, position: int) -> int:
-        return self._get_layout(position)[1]
+        return self.list_slice_offsets(position)[-1]
 
     def get_upload_size(self, position: int) -> int:
         ending_size = self.trailer.size + self.bundle_size + UPLOAD_DIGEST_BYTES
         return self.get_vector_size(position) + ending_size
 
-    def _get_layout(self, position: int) -> tuple[list[list[PackedRange]], int]:
+    def get_planned_size(self, position: int) -> int:
+        """Return the size of the upload without the slices after the planned one."""
+        offsets = self.list_slice_offsets(position)
+        slice_count = self.planes.planned_slice_count if self.planes else 0
+        optional_size = offsets[-1] - offsets[slice_count] if self.is_narrow(position) else 0
+        return self.get_upload_size(position) - optional_size
+
+    def _get_layout(self, position: int) -> _Layout:
         if (phase := self._phases.get(position)) not in self._layouts_by_phase:
             self._layouts_by_phase[phase] = self._compute_layout(position)
         return self._layouts_by_phase[phase]
 
-    def _compute_layout(self, position: int) -> tuple[list[list[PackedRange]], int]:
+    def _compute_layout(self, position: int) -> _Layout:
         layout, byte_offset = [], 0
         for block_index, segments in enumerate(self._segments_by_block):
             dropped_bits = self.get_dropped_bits(position, block_index)
@@ -227,7 +297,21 @@ class UploadFormat:
                 ranges.append(PackedRange(start, start + size, width, shift, byte_offset))
                 byte_offset = ranges[-1].end_offset
             layout.append(self._merge_ranges(ranges))
-        return layout, byte_offset
+        result = _Layout(layout, [], [byte_offset])
+        if self.planes and self.is_narrow(position):
+            self._append_slices(result, self.planes, self._phases[position])
+        return result
+
+    def _append_slices(self, layout: _Layout, planes: BitPlanes, phase: int) -> None:
+        byte_offset, block_count = layout.slice_offsets[0], len(layout.ranges_by_block)
+        for slice_index in range(planes.slice_count):
+            ranges, shift = [], planes.get_bit_index(slice_index)
+            for block_index in planes.list_block_indexes(phase, slice_index, block_count):
+                for start, stop in self.narrow_ranges_by_block[block_index]:
+                    ranges.append(PackedRange(start, stop, 1, shift, byte_offset))
+                    byte_offset = ranges[-1].end_offset
+            layout.ranges_by_slice.append(ranges)
+            layout.slice_offsets.append(byte_offset)
 
     def _merge_ranges(self, ranges: list[PackedRange]) -> list[PackedRange]:
         """Join neighbors with the same bits and no padding between them, which saves calls."""
@@ -262,7 +346,14 @@ def _validate_encoding(encoding: Encoding, tensor_count: int) -> None:
         ("width", max(encoding.widths, default=0), MAX_SUM_BITS),
         ("dropped_bits", encoding.dropped_bits, MAX_DROPPED_BITS),
         ("refined_phase_count", encoding.refined_phase_count, max_phase_count),
+        ("max_dropped_bits", encoding.max_dropped_bits, MAX_DROPPED_BITS),
+        ("min_dropped_bits", encoding.min_dropped_bits, max(0, encoding.dropped_bits - 1)),
         ("metric_count", len(encoding.metric_names), MAX_METRIC_COUNT),
     ):
         if not 0 <= value <= maximum:
             raise ProtocolError(f"encoding has {name}={value}, expected 0 to {maximum}")
+    if 0 < encoding.max_dropped_bits < encoding.dropped_bits:
+        raise ProtocolError(
+            f"encoding has max_dropped_bits={encoding.max_dropped_bits}, "
+            f"expected 0 or at least dropped_bits={encoding.dropped_bits}"
+        )

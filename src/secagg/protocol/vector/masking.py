@@ -14,6 +14,7 @@ from secagg.protocol.privacy.quantization import PrivateQuantizer
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import BLOCK_VALUES, Model
+from secagg.protocol.vector.plane_writer import PlaneWriter
 from secagg.protocol.vector.quantization import Quantizer, Words
 from secagg.protocol.vector.update import Update, UpdateChangedError
 from secagg.protocol.wire import BytesLike
@@ -22,7 +23,8 @@ from secagg.protocol.wire import BytesLike
 class MaskedUpload:
     """`private_seed` is random, and unlike the self-mask secret it is never shared.
 
-    `create_ending` returns the masked trailer and the share bundle for the vector's checksum.
+    `create_ending` returns the masked trailer and the share bundle for the vector's checksum and
+    the indexes of the bit planes' counters.
     """
 
     def __init__(
@@ -33,7 +35,7 @@ class MaskedUpload:
         update: Update,
         *,
         seeds: MaskSeeds,
-        create_ending: Callable[[int], bytes],
+        create_ending: Callable[[int, list[int]], bytes],
         private_seed: bytes,
     ) -> None:
         self._quantizer = (
@@ -51,6 +53,11 @@ class MaskedUpload:
             for ranges in self._ranges_by_block
         )
         self._block_offsets = list(itertools.accumulate(block_sizes, initial=0))
+        """Each slice counts as a further block here."""
+        self._block_offsets += upload_format.list_slice_offsets(position)[1:]
+        self.planes: PlaneWriter | None = None
+        if upload_format.planes and upload_format.is_narrow(position):
+            self.planes = PlaneWriter(upload_format, upload_format.planes, position)
         self._checksums: list[int] = []
         self._ending = b""
 
@@ -66,18 +73,30 @@ class MaskedUpload:
             block = self._read_block(block_index)
         return memoryview(block)[offset - self._block_offsets[block_index] :]
 
+    def limit_slices(self, slice_count: int) -> None:
+        """Omit the slices after `slice_count` that have not been read. Thread-safe."""
+        with self._lock:
+            if self.planes:
+                self.planes.limit_slices(slice_count)
+
     def _read_block(self, block_index: int) -> BytesLike:
         """The block after the vector's last is the ending."""
         for skipped_index in range(len(self._checksums), block_index):
             self._produce_block(skipped_index)
-        if block_index < len(self._ranges_by_block):
+        if block_index < len(self._block_offsets) - 1:
             return self._produce_block(block_index)
         self._ending = self._ending or self._produce_ending()
         return self._ending
 
     def _produce_block(self, block_index: int) -> BytesLike:
-        words, high_words, checksum = self._quantizer.mask_block(block_index)
-        packed = self._pack_block(block_index, words, high_words)
+        packed: BytesLike
+        if self.planes and (slice_index := block_index - len(self._ranges_by_block)) >= 0:
+            packed, checksum = self.planes.produce_slice(slice_index), 0
+        else:
+            words, high_words, checksum = self._quantizer.mask_block(block_index)
+            if self.planes and block_index == len(self._checksums):
+                self.planes.store_block(block_index, words)
+            packed = self._pack_block(block_index, words, high_words)
         if block_index == len(self._checksums):
             self._checksums.append(checksum)
             self._hasher.update(packed)
@@ -86,8 +105,11 @@ class MaskedUpload:
         return packed
 
     def _produce_ending(self) -> bytes:
-        checksum = self._quantizer.finish_checksum(sum(self._checksums)) % CHECKSUM_PRIME
-        ending = self._create_ending(checksum)
+        checksum, counter_indexes = self._quantizer.finish_checksum(sum(self._checksums)), []
+        if self.planes:
+            checksum -= self.planes.compute_dropped_checksum()
+            counter_indexes = self.planes.list_counter_indexes()
+        ending = self._create_ending(checksum % CHECKSUM_PRIME, counter_indexes)
         self._hasher.update(ending)
         return ending + self._hasher.digest()
 

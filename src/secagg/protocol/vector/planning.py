@@ -33,6 +33,7 @@ import numpy as np
 
 from secagg.protocol.membership import Policy
 from secagg.protocol.vector import precision
+from secagg.protocol.vector.bit_planes import PHASE_COUNT
 from secagg.protocol.vector.bound_report import Bounds
 from secagg.protocol.vector.dropout_guard import compute_norm_margin, compute_weight_share
 from secagg.protocol.vector.encoding import (
@@ -40,7 +41,6 @@ from secagg.protocol.vector.encoding import (
     MAX_STEP,
     MAX_SUM_BITS,
     MIN_STEP,
-    PHASE_COUNT,
     WORD_BITS,
     Encoding,
 )
@@ -61,6 +61,8 @@ _ULP_FRACTION_BY_ITEMSIZE = {2: 1 / 512, 4: 1 / 16, 8: 1 / 16}
 """No step is refined once its error is this fraction of the smallest value's last place."""
 _FULL_WIDTH_BIT_COST = 0.05
 """What a bit of the other sites' uploads is worth, in bits of a narrow upload."""
+_OMITTED_PLANE_COUNT, _EXTRA_PLANE_COUNT = 3, 2
+"""Around the planned bits. A site with both extra planes uses 1/16 of its share of the variance."""
 
 
 @dataclass(frozen=True)
@@ -93,14 +95,16 @@ def plan_encoding(
     group_key_digest: bytes = b"",
     missed_floor_count: int = 0,
     concentrated_tensors: Collection[int] = (),
+    has_planes: bool = False,
 ) -> Encoding:
     """`site_count` is the size of the bound set, which includes `narrow_positions`.
 
     Each tensor gets `RETRY_EXTRA_BITS` more bits for each of `missed_floor_count`. Without any,
     the indexes in `concentrated_tensors` get that many, as far as they add no word to a value.
     """
+    narrow_count = len(narrow_positions)
     planner = _Planner(
-        base, sizes, bounds, policy, site_count, len(narrow_positions), missed_floor_count
+        base, sizes, bounds, policy, site_count, narrow_count, missed_floor_count, has_planes
     )
     margins = dict.fromkeys(
         () if missed_floor_count else concentrated_tensors, 2.0**RETRY_EXTRA_BITS
@@ -112,6 +116,15 @@ def plan_encoding(
         is_changed and plans[segment.tensor_index].width > 0
         for segment, is_changed in zip(base.segments, bounds.changed_flags, strict=True)
     ]
+    dropped_bits = planner.narrow_errors.dropped_bits
+    min_dropped_bits = max_dropped_bits = 0
+    if has_planes and dropped_bits:
+        min_dropped_bits = max(0, dropped_bits - _EXTRA_PLANE_COUNT)
+        max_dropped_bits = min(
+            dropped_bits + _OMITTED_PLANE_COUNT,
+            MAX_DROPPED_BITS,
+            *(plan.width - 1 for plan in plans if plan.is_narrow),
+        )
     return Encoding(
         steps=tuple(plan.step for plan in plans),
         widths=bytes(plan.width for plan in plans),
@@ -119,8 +132,10 @@ def plan_encoding(
         nonnegative_tensors=pack_flags(np.array(bounds.nonnegative_flags, dtype=np.bool_)),
         narrow_tensors=pack_flags(np.array([plan.is_narrow for plan in plans], dtype=np.bool_)),
         narrow_positions=pack_positions(narrow_positions, policy.sample_size),
-        dropped_bits=planner.narrow_errors.dropped_bits,
+        dropped_bits=dropped_bits,
         refined_phase_count=planner.narrow_errors.refined_phase_count,
+        min_dropped_bits=min_dropped_bits,
+        max_dropped_bits=max_dropped_bits,
         metric_names=metric_names,
         group_key_digest=group_key_digest,
     )
@@ -147,7 +162,9 @@ class _Planner:
         site_count: int,
         narrow_count: int,
         missed_floor_count: int,
+        has_planes: bool,
     ) -> None:
+        self._has_planes = has_planes
         self._base, self._bounds, self._policy = base, bounds, policy
         self._site_count, self._narrow_count = site_count, narrow_count
         self._small_indexes = precision.select_small_tensors(base)
@@ -173,12 +190,13 @@ class _Planner:
         noises = [compute_noise(counts + Counter({0: self._site_count - self._narrow_count}))]
         if self._narrow_count >= self._policy.min_survivors:
             noises.append(compute_noise(counts))  # Narrow sites alone need a wider dither.
-        expected = max(item.expected + max(item.dead_zone, item.expected / 4) for item in noises)
+        # Bit planes truncate, so until the decoder removes the bias, all errors have one sign.
+        bound_factor = 2 if self._has_planes and dropped_bits else 1
         return _Errors(
             dropped_bits,
             refined_phase_count,
-            expected / precision.BUDGET_FRACTION,
-            max(item.bound for item in noises),
+            max(item.total for item in noises) / precision.BUDGET_FRACTION,
+            bound_factor * max(item.bound for item in noises),
         )
 
     def _select_narrowing(self) -> _Errors:

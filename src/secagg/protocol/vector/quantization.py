@@ -84,6 +84,8 @@ class Quantizer:
         for low, high in split_range(len(words), _TILE_VALUES):
             integers[low:high] = self._mask_tile(start + low, values[low:high], words[low:high])
         dropped_bits = upload_format.get_dropped_bits(self._position, block_index)
+        if upload_format.planes:
+            dropped_bits = 0  # The site decides later, and then corrects the checksum.
         high_words: list[Words] = []
         for segment in segments:
             part = segment.get_slice(start)

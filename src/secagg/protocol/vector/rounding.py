@@ -78,7 +78,7 @@ def plan_rounding(
         has_slow_downloads,
         precision.select_small_tensors(base),
         compute_noise({0: len(survivor_positions)}),
-        upload_format.list_narrow_noises(survivor_positions),
+        upload_format.list_narrow_noises(survivor_positions, totals.plane_counters),
     )
     tensors = tuple(map(budget.plan_tensor, range(len(base.tensors))))
     steps = upload_format.encoding.steps

@@ -37,7 +37,8 @@ def _read_upload(
     Each block is hashed and used while it is in the processor's cache, and so before the check.
     """
     hasher = upload_format.create_hasher(position)
-    for ranges in filter(None, upload_format.list_ranges_by_block(position)):
+    blocks = upload_format.list_ranges_by_block(position)
+    for ranges in filter(None, blocks + upload_format.list_ranges_by_slice(position)):
         offset = ranges[0].byte_offset
         size = ranges[-1].end_offset - offset
         if len(block := memoryview(read_bytes(size))) < size:

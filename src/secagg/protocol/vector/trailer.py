@@ -10,7 +10,7 @@ be its sample count.
 import itertools
 import math
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from fractions import Fraction
 
@@ -67,6 +67,8 @@ class Totals:
     """Without those that so few sites report that their mean would expose one."""
     signs: tuple[Signs, ...]
     """For each tensor, the signs that any site's trained values have."""
+    plane_counters: tuple[int, ...] = ()
+    """The survivors by the bits that they dropped, if the plan has bit planes; see `bit_planes`."""
 
 
 def sum_trailer_masks(trailer_size: int, seeds: MaskSeeds) -> int:
@@ -79,9 +81,15 @@ def sum_trailer_masks(trailer_size: int, seeds: MaskSeeds) -> int:
 
 
 class TrailerFormat:
-    """Fields: sample count, magnitudes, change counters, metrics, signs and two checksums."""
+    """Fields: sample count, magnitudes, change counters, metrics, signs and two checksums.
 
-    def __init__(self, base: Model, metric_names: Sequence[str], seed: bytes) -> None:
+    The counters of the bit planes, if there are any, precede the checksums.
+    """
+
+    def __init__(
+        self, base: Model, metric_names: Sequence[str], seed: bytes, *, plane_counter_count: int = 0
+    ) -> None:
+        self._plane_counter_count = plane_counter_count
         formats = [
             (fraction_bits + _MAGNITUDE_EXTRA_BITS, integer_bits)
             for fraction_bits, integer_bits in map(get_magnitude_format, base.tensors)
@@ -94,12 +102,20 @@ class TrailerFormat:
             *[_FLAG_BYTES] * (1 + len(formats)),
             *_METRIC_WIDTHS * len(metric_names),
             *[_BLINDED_FLAG_BYTES] * (len(Signs) * len(formats)),
+            *[_FLAG_BYTES] * plane_counter_count,
             _CHECKSUM_BYTES,
             _CHECKSUM_BYTES,
         ]
         self.size = 4 * math.ceil(sum(self._widths) / 4)
 
-    def encode_update(self, update: Update, vector_checksum: int, *, group_key: bytes) -> int:
+    def encode_update(
+        self,
+        update: Update,
+        vector_checksum: int,
+        *,
+        group_key: bytes,
+        plane_counter_indexes: Collection[int] = (),
+    ) -> int:
         fields = [update.sample_count]
         for magnitude, fraction_bits in zip(update.magnitudes, self._fraction_bits, strict=True):
             value = update.sample_count * convert_to_fixed_point(magnitude, fraction_bits)
@@ -114,6 +130,7 @@ class TrailerFormat:
             else:
                 fields += (0, 0, 0)
         fields += (_blind_flag(sign in signs) for signs in update.signs for sign in Signs)
+        fields += (int(item in plane_counter_indexes) for item in range(self._plane_counter_count))
         return self._join_fields([*fields, _blind_checksum(vector_checksum)])
 
     def mask_trailer(self, trailer: int, seeds: MaskSeeds) -> bytes:
@@ -159,6 +176,7 @@ class TrailerFormat:
             changed_site_counts=tuple(changed_site_counts),
             metrics=metrics,
             signs=signs,
+            plane_counters=tuple(itertools.islice(remaining, self._plane_counter_count)),
         )
 
     def _compute_checksum(self, fields: Sequence[int]) -> int:

@@ -62,6 +62,9 @@ from secagg.transport.errors import RequestError
 _EXPIRY_ROUND_COUNT = 8
 _UPLOAD_MARGIN = 1.25
 """The trainer's deadline leaves this multiple of the upload's predicted duration."""
+_SPARE_TIMEOUT_COUNT = 2
+"""Liveness timeouts before the deadline: one for a failover, and one for the commit."""
+_BUFFERED_BYTES = 4 * CHUNK_BYTES
 _LAG_INTERVAL_SECONDS = 0.1
 _STALL_CHUNK_COUNT = 4
 _STALL_HEARTBEAT_COUNT = 2
@@ -131,6 +134,7 @@ class Direction:
         state: DirectionState,
         get_deadline: Callable[[], float],
         get_competing_size: Callable[[], float] = lambda: 0,
+        is_needed_by_other_job: Callable[[], bool] = lambda: False,
         *,
         is_buffered: bool,
     ) -> None:
@@ -145,6 +149,7 @@ class Direction:
             lambda: math.inf, self._get_stall_seconds, is_background=True
         )
         self._get_competing_size = get_competing_size
+        self._is_needed_by_other_job = is_needed_by_other_job
         self._connection, self._send_probe, self._is_buffered = connection, send_probe, is_buffered
         self._interrupted_at_node: Endpoint | None = None
         self._was_replaced = False
@@ -203,6 +208,16 @@ class Direction:
         """Return the rate that includes the wait for other jobs, so that a node paces for it."""
         competing_size = self._get_competing_size()
         return int(self.rate * size / (size + competing_size)) if competing_size else self.rate
+
+    @property
+    def has_spare_time(self) -> bool:
+        """Whether optional bytes can make neither this job nor another miss its deadline."""
+        if (status := self._connection.status) is None or self._is_needed_by_other_job():
+            return False
+        timeout_seconds = Settings(round_seconds=status.round_seconds).liveness_timeout_seconds
+        seconds_left = self._transfer.get_deadline() - get_monotonic_time()
+        buffer_seconds = get_transfer_seconds((_BUFFERED_BYTES, self.rate))
+        return seconds_left > _SPARE_TIMEOUT_COUNT * timeout_seconds + buffer_seconds
 
     async def wait_for_turn(self, size: int, *, is_background: bool = False) -> None:
         transfer = self._background if is_background else self._transfer
@@ -401,6 +416,7 @@ class Link:
             state.upload,
             self._get_deadline,
             self.get_competing_upload_size,
+            self._has_other_pending_upload,
             is_buffered=True,
         )
 
@@ -423,6 +439,9 @@ class Link:
             return 0
         is_queued = status.exclusion is None and status.upload_bytes >= MIN_QUEUED_BYTES
         return status.upload_bytes if is_queued else 0
+
+    def _has_other_pending_upload(self) -> bool:
+        return any(link._get_pending_upload_size() for link in self._links if link is not self)
 
     def get_competing_upload_size(self) -> int:
         """Return the bytes of other jobs that precede this job's upload if all start last."""

@@ -128,6 +128,12 @@ class RunHandler:
         transfer = run.contribution.transfer if run else None
         return transfer.bytes_left if transfer else None
 
+    @property
+    def upload_offset(self) -> int:
+        run = self._get_current_run()
+        transfer = run.contribution.transfer if run else None
+        return transfer.assured_offset if transfer else 0
+
     async def run(self) -> NoReturn:
         try:
             await run_until_first_raises(self._answer_requests(), self._release_old_updates())

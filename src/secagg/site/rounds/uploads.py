@@ -7,10 +7,11 @@ import random
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
-from secagg.concurrency import get_monotonic_time
+from secagg.concurrency import get_monotonic_time, run_until_first_returns, wait_until_cancelled
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint, UploadProgress
 from secagg.protocol.vector.masking import MaskedUpload
+from secagg.protocol.vector.plane_writer import PlaneWriter
 from secagg.protocol.wire import BytesLike, decode
 from secagg.site.network.connection import get_request_timeout
 from secagg.site.network.job_connection import JobConnection
@@ -49,10 +50,10 @@ class UploadTransfer:
         run: bytes,
         upload: MaskedUpload,
     ) -> None:
-        self.bytes_left = upload.size
-        """0 only once a node has acknowledged the last byte."""
         self._connection, self._observer, self._uplink = connection, observer, uplink
         self._run, self._upload, self._path = run, upload, f"/v1/uploads/{run.hex()}"
+        self.bytes_left = self._count_bytes_left(0)
+        """0 only once a node has acknowledged the last byte."""
         self._sent_size = 0
         """The highest offset that any node may hold."""
         self._has_sent_last_byte = False
@@ -63,6 +64,17 @@ class UploadTransfer:
     def elapsed_seconds(self) -> float:
         """Until a node first held the whole upload, with the wait for its turn."""
         return min(self._received_at, get_monotonic_time()) - self._started_at
+
+    @property
+    def assured_offset(self) -> int:
+        """The value of `Report.upload_offset`."""
+        planes = self._upload.planes
+        return min(self._sent_size, planes.omitted_range.start) if planes else 0
+
+    def _count_bytes_left(self, offset: int) -> int:
+        """Optional slices do not count, because they make no site late."""
+        planes = self._upload.planes
+        return max(1, self._upload.size - offset - (planes.optional_size if planes else 0))
 
     async def send_until_cancelled(self) -> NoReturn:
         """The caller cancels this once the upload is committed or no longer accepted."""
@@ -110,7 +122,7 @@ class UploadTransfer:
 
     async def _complete_upload(self, endpoint: Endpoint, progress: UploadProgress) -> None:
         if not progress.is_complete:
-            self.bytes_left = max(1, self._upload.size - progress.offset)
+            self.bytes_left = self._count_bytes_left(progress.offset)
             await self._uplink.run_transfer(
                 endpoint, self.bytes_left, self._send_body(endpoint, progress.offset)
             )
@@ -121,18 +133,33 @@ class UploadTransfer:
             await self._connection.send_report()
 
     async def _send_body(self, endpoint: Endpoint, offset: int) -> None:
-        try:
+        """The body stalls at the first omitted slice, and a second request completes the upload.
+
+        Closing the first connection before that would lose the bytes in its buffers.
+        """
+        size, is_at_omitted_slice = self._upload.size - offset, asyncio.Event()
+        timeout_seconds = get_request_timeout(self._connection.status, size)
+
+        async def send_slices() -> None:
             await self._connection.client.request(
                 endpoint,
                 "PUT",
                 self._path,
                 params={"offset": offset},
-                headers={"Content-Length": str(self._upload.size - offset)},
-                body=self._iterate_chunks(offset),
-                timeout_seconds=get_request_timeout(
-                    self._connection.status, self._upload.size - offset
-                ),
+                headers={"Content-Length": str(size)},
+                body=self._iterate_chunks(offset, is_at_omitted_slice),
+                timeout_seconds=timeout_seconds,
             )
+
+        async def send_ending(planes: PlaneWriter) -> None:
+            await is_at_omitted_slice.wait()
+            await self._send_ending(endpoint, planes.omitted_range, timeout_seconds)
+
+        try:
+            if (planes := self._upload.planes) is None:
+                await send_slices()
+            else:
+                await run_until_first_returns(send_slices(), send_ending(planes))
         except UnavailableError:
             # aiohttp reports an exception of the body as a connection error.
             if self._source_error is not None:
@@ -144,12 +171,48 @@ class UploadTransfer:
                 self._sent_size = 0
             raise
 
-    async def _iterate_chunks(self, offset: int) -> AsyncIterator[BytesLike]:
-        """The next block is masked in a thread while this one is sent."""
+    async def _send_ending(
+        self, endpoint: Endpoint, omitted: range, timeout_seconds: float
+    ) -> None:
         upload, loop = self._upload, asyncio.get_running_loop()
-        reading = (
-            loop.run_in_executor(None, upload.read_from, offset) if offset < upload.size else None
+        ending = await loop.run_in_executor(None, upload.read_from, omitted.stop)
+        await self._observer.before_upload_chunk(self._run, omitted.stop, upload.size)
+        self._has_sent_last_byte = True
+        await self._connection.client.request(
+            endpoint,
+            "PUT",
+            f"{self._path}/ending",
+            params={"offset": omitted.start},
+            body=ending,
+            timeout_seconds=timeout_seconds,
         )
+        self._observer.on_transferred(uploaded_bytes=len(ending))
+
+    def _select_slice_limit(self) -> int | None:
+        """Without spare time, the site begins no slice beyond the plan."""
+        status, planes = self._connection.status, self._upload.planes
+        if planes is None:
+            return None
+        if status and status.run == self._run and status.slice_limit is not None:
+            return status.slice_limit
+        return 0 if planes.has_reached_plan and not self._uplink.has_spare_time else None
+
+    def _start_reading(self, offset: int) -> asyncio.Future[BytesLike] | None:
+        upload, slice_limit = self._upload, self._select_slice_limit()
+
+        def read_block() -> BytesLike:
+            if slice_limit is not None:
+                upload.limit_slices(slice_limit)
+            return upload.read_from(offset)
+
+        loop = asyncio.get_running_loop()
+        return loop.run_in_executor(None, read_block) if offset < upload.size else None
+
+    async def _iterate_chunks(
+        self, offset: int, is_at_omitted_slice: asyncio.Event
+    ) -> AsyncIterator[BytesLike]:
+        """The next block is masked in a thread while this one is sent."""
+        upload, reading = self._upload, self._start_reading(offset)
         while reading is not None:
             started_at = get_monotonic_time()
             try:
@@ -158,10 +221,10 @@ class UploadTransfer:
                 self._source_error = error
                 raise
             self._uplink.add_local_delay(get_monotonic_time() - started_at)
-            end = offset + len(block)
-            reading = (
-                loop.run_in_executor(None, upload.read_from, end) if end < upload.size else None
-            )
+            if upload.planes and offset in upload.planes.omitted_range:
+                is_at_omitted_slice.set()
+                await wait_until_cancelled()
+            reading = self._start_reading(offset + len(block))
             for start in range(0, len(block), CHUNK_BYTES):
                 chunk = block[start : start + CHUNK_BYTES]
                 await self._observer.before_upload_chunk(self._run, offset, upload.size)
@@ -169,7 +232,7 @@ class UploadTransfer:
                 self._sent_size = max(self._sent_size, offset)
                 self._has_sent_last_byte |= offset == upload.size
                 # A lower bound: the chunk is under way for as long as the next line blocks.
-                self.bytes_left = max(1, upload.size - offset)
+                self.bytes_left = self._count_bytes_left(offset)
                 yield chunk
                 self._uplink.add_bytes(len(chunk))
                 self._observer.on_transferred(uploaded_bytes=len(chunk))

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.slice_limits import plan_slice_limits
 from secagg.protocol.rounds.state import UploadMeasurement
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
@@ -17,6 +18,7 @@ class UploadPlanner(PhasePlanner):
         self._flushing_since: float | None = None
         self._majority_sent_at: float | None = None
         """When nodes had received half of the uploads."""
+        self._limits_due_at = now
 
     def plan_step(self, view: StateView, now: float) -> Proposal | None:
         collection, run = self.collection, self.collection.view
@@ -32,7 +34,7 @@ class UploadPlanner(PhasePlanner):
             now < collection.get_upload_deadline(item) for item in collection.iterate_awaited(now)
         ):
             self._reset_stall()
-            return None
+            return self._limit_slices(view, now)
         state = view.state
         if not run.is_early:  # Early uploads are wider, and the trainers spread them.
             state = replace(state, last_upload=self._measure_uploads(now))
@@ -44,6 +46,16 @@ class UploadPlanner(PhasePlanner):
         if now < collection.common_upload_deadline and not self._has_stalled(now):
             return None
         return self._abort_without_survivors(state, survivors, now)
+
+    def _limit_slices(self, view: StateView, now: float) -> Proposal | None:
+        run = self.collection.view
+        planes = run.upload_format.planes
+        if planes is None or run.state.slice_limits or now < self._limits_due_at:
+            return None
+        self._limits_due_at = now + run.attempt.settings.heartbeat_seconds / 3
+        awaited_positions = set(self.collection.iterate_awaited(now))
+        limits = plan_slice_limits(run, planes, self._presence, awaited_positions)
+        return transitions.limit_slices(view.state, run, limits) if limits else None
 
     def _measure_uploads(self, now: float) -> UploadMeasurement:
         """The phase's duration would be that of one hung site, or of this sample's slowest link.
@@ -57,7 +69,7 @@ class UploadPlanner(PhasePlanner):
         seconds = min(2 * (majority_sent_at - started_at), now - started_at)
         upload_format, positions = run.upload_format, list_positions(run.uploaders)
         narrow_sizes = map(
-            upload_format.get_upload_size, filter(upload_format.is_narrow, positions)
+            upload_format.get_planned_size, filter(upload_format.is_narrow, positions)
         )
         return UploadMeasurement(
             max(seconds, 0.0), run.upload_sizes[-1], max(narrow_sizes, default=0)
