@@ -66,6 +66,8 @@ def describe_failure(
     roster: Roster,
     cause: str,
     exclusions: Mapping[TaskExclusion, Sequence[int]],
+    *,
+    is_scheduled: bool,
 ) -> str:
     lines = [cause, *(f"  {line}" for line in describe_exclusions(roster, exclusions))]
     if TaskExclusion.NOT_OFFERED in exclusions:
@@ -74,8 +76,9 @@ def describe_failure(
     if _LOGGED_AT_SITE.intersection(exclusions):
         lines.append("Each site's log has the cause of its withdrawal.")
     if {TaskExclusion.NO_GROUP, TaskExclusion.INCOMPLETE_GROUP}.intersection(exclusions):
+        option = "evaluation_accepts_disclosure=true" if is_scheduled else "--accept-disclosure"
         lines.append(
             "Only complete fixed groups are counted. `secagg authority regroup` changes them, and "
-            "--accept-disclosure counts every site; each can disclose a site's values."
+            f"{option} counts every site; each can disclose a site's values."
         )
     return "\n".join(lines)

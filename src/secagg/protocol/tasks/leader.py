@@ -333,7 +333,10 @@ class TaskLeader:
         if self.aborts:
             cause += f"; the last attempt aborted because {self.aborts[-1].cause}"
         exclusions = self._list_exclusions(set(selected))
-        failure = describe_failure(self._request, self._roster, cause, exclusions)
+        is_scheduled = bool(self.open_task.task.signed_policy)
+        failure = describe_failure(
+            self._request, self._roster, cause, exclusions, is_scheduled=is_scheduled
+        )
         return TaskOutcome(None, failure, 0, _pack_exclusions(exclusions))
 
     def build_status(self) -> TaskStatus:
