@@ -33,6 +33,8 @@ One site's deviation is about 179,000 z steps. The term tau of the paper's theor
 - **Sites enforce a signed rho.** `dp-accounting` needs SciPy and pins `attrs`, so only the authority and the report use it.
 - **The report is an empty bundle.** The phase still fixes who masks with whom, and applies the retry rule.
 - The trailer is the same at every site. A site refuses limits, and `max_update_norm` is excluded, because either would give a bit about its update.
+- **A failed trainer uploads zeros with noise.** The first version withdrew, and the review showed that a crafted model then reads one exact bit for each attempt, at no cost.
+  The price is that the operator cannot see such a site. A retry also no longer trains again after an update of zeros, because its delay answered the guarantee's own question.
 - No tensor is kept positive. A rule from the base's signs would silently stop a scalar that must cross zero.
 
 ## Not built

@@ -1,5 +1,7 @@
 """The production site under a private policy, against a mock coordinator that lies."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -13,6 +15,7 @@ from secagg.protocol.vector.encoding import Encoding
 from secagg.protocol.wire import decode, encode
 from secagg.site.rounds.privacy_budget import PrivacyBudget, Spending
 from tests.protocol.memory_run import MemoryCoordinator
+from tests.site.test_reports import set_result
 from tests.support.corruption import flip_bit
 from tests.support.polling import wait_until
 
@@ -105,3 +108,19 @@ def test_corrupt_count_is_never_taken_for_zero(private_scenario, tmp_path):
 
     with pytest.raises(ConfigurationError, match="Restore it from a backup"):
         PrivacyBudget(tmp_path)
+
+
+@pytest.mark.parametrize("value", [0.0, 1.0, math.nan])
+def test_coordinator_cannot_tell_results_apart_by_retries_or_withdrawals(private_scenario, value):
+    scenario = private_scenario
+    set_result(scenario, value)
+
+    async def script():
+        await scenario.advance_to_phase(Phase.UPLOAD)
+        open_next_attempt(scenario.rounds)
+        await scenario.close_upload()
+
+    scenario.run_script(script)
+
+    assert len(scenario.trained_models) == 1
+    assert PrivacyBudget(scenario.data_directory).spending.upload_count == 1

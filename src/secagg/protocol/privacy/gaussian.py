@@ -4,7 +4,7 @@ A table proposes a bucket of consecutive integers, and the candidate is uniform 
 choices have exact probabilities. The acceptance test then corrects them to exp(-x^2 / 2 sigma^2).
 Only that test uses floating-point arithmetic, and it never compares with a probability below 1/e.
 So each integer within 13 deviations has its exact probability up to a relative error of 2^-40.
-The others, which together have less than 2^-125, never occur.
+The table ends just beyond, and the omitted integers together have less than 2^-125.
 """
 
 import math

@@ -25,7 +25,7 @@ from secagg.protocol.vector.update import Update, UpdateChangedError
 
 @dataclass(frozen=True)
 class PublicUpdate:
-    """What a private upload's trailer describes. It is the same at every site."""
+    """An update of zeros. Every private trailer describes it, and a failed trainer uploads it."""
 
     tensor_count: int
     sample_count: int = 1

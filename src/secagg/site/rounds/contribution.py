@@ -160,7 +160,8 @@ class Contribution:
         site.privacy_budget.require_budget(policy)
         record = base_records.get_record(site.guard.state.base_records, self._base)
         # An opened vector may hold the result. Only the members that revealed it have a record.
-        if not request.requires_same_result and not record.sums:
+        # Under privacy, the time of a second training would show that the first changed nothing.
+        if not (request.requires_same_result or record.sums or policy.is_private):
             self._training = site.updates.retrain_if_unchanged() or self._training
         await site.link.wait_for_upload_rate()
         if isinstance(result := await asyncio.shield(self._training), WithdrawalReason):

@@ -54,9 +54,11 @@ class PrivacyBudget:
         """Return once the upload is durably counted. This blocks."""
         with self._path.with_suffix(".lock").open("wb") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
-            self.require_budget(policy)
-            spending = Spending(
-                self.spending.rho + get_upload_rho(policy), self.spending.upload_count + 1
-            )
-            write_state_file(self._path, encode(spending))
-            self.spending = spending
+            try:
+                self.require_budget(policy)
+                rho, count = self.spending.rho, self.spending.upload_count
+                spending = Spending(rho + get_upload_rho(policy), count + 1)
+                write_state_file(self._path, encode(spending))
+                self.spending = spending
+            finally:
+                fcntl.flock(lock_file, fcntl.LOCK_UN)  # A forked process shares the lock.

@@ -291,7 +291,12 @@ class RunHandler:
         base = manifests[-1].apply_base(descriptor.signed_base)
         base_id = BaseId(descriptor.base_version, descriptor.base_digest, base.model.digest)
         training = self._updates.start_training(
-            base, policy.trainer_config, descriptor.attempt, request, context.size
+            base,
+            policy.trainer_config,
+            descriptor.attempt,
+            request,
+            context.size,
+            is_private=policy.is_private,
         )
         participant = Participant(context, position, self._identity_key, self._versions.verify)
         self._run = _Run(

@@ -17,6 +17,7 @@ from secagg.errors import SecaggError
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import TrainerConfig
 from secagg.protocol.messages import KeysRequest, WithdrawalReason
+from secagg.protocol.privacy.quantization import PublicUpdate
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import encode
@@ -74,6 +75,8 @@ class UpdateSource:
         attempt: int,
         request: KeysRequest,
         sample_size: int,
+        *,
+        is_private: bool = False,
     ) -> asyncio.Task[TrainingResult]:
         task = self._task
         self._upload_deadline = time.time() + request.seconds_left
@@ -82,11 +85,11 @@ class UpdateSource:
         has_failed = self._is_rejected or (
             task is not None and task.done() and isinstance(task.result(), WithdrawalReason)
         )
-        inputs = encode((base.version, base.model.digest, config))
+        inputs = encode((base.version, base.model.digest, config, is_private))
         if task is None or inputs != self._inputs or (has_failed and attempt != self._attempt):
             self.discard_update()
             self._is_rejected = False
-            self._train = functools.partial(self._train_on_base, base, config)
+            self._train = functools.partial(self._train_on_base, base, config, is_private)
             task, self._task_attempt = asyncio.create_task(self._train()), attempt
         self._task, self._version, self._attempt = task, base.version, attempt
         self._inputs = inputs
@@ -128,14 +131,18 @@ class UpdateSource:
             self._task.cancel()
             self._task = None
 
-    async def _train_on_base(self, base: Manifest, config: TrainerConfig) -> TrainingResult:
+    async def _train_on_base(
+        self, base: Manifest, config: TrainerConfig, is_private: bool
+    ) -> TrainingResult:
         """A call that outlasts its attempt and then fails does not cost the retry too."""
         while True:
-            attempt, result = self._attempt, await self._call_trainer(base, config)
+            attempt, result = self._attempt, await self._call_trainer(base, config, is_private)
             if attempt == self._attempt or not isinstance(result, WithdrawalReason):
                 return result
 
-    async def _call_trainer(self, base: Manifest, config: TrainerConfig) -> TrainingResult:
+    async def _call_trainer(
+        self, base: Manifest, config: TrainerConfig, is_private: bool
+    ) -> TrainingResult:
         self._disk_error_count = 0
         if base.frozen is not None and not await self._frozen.wait_for_part(base.frozen):
             return WithdrawalReason.FROZEN_PART_PENDING
@@ -171,15 +178,20 @@ class UpdateSource:
             whole_model = ModelWithFrozenPart(model.data, frozen_part) if frozen_part else model
             return model, await self._produce_update(whole_model, context)
         except Exception as error:
-            logger.error(
-                "site %s stays out of the sum on version %d: %s",
-                self._site_id,
-                base.version,
-                error,
-                exc_info=error.__cause__ or (None if isinstance(error, SecaggError) else error),
-            )
-            return (
+            reason = (
                 error.reason
                 if isinstance(error, TrainerError)
                 else WithdrawalReason.TRAINING_FAILED
             )
+            # A crafted model could make a trainer fail on chosen records, and a withdrawal would
+            # report that bit at no cost to the budget.
+            hides_failure = is_private and reason is not WithdrawalReason.TRAINING_TIMED_OUT
+            logger.error(
+                "site %s %s on version %d: %s",
+                self._site_id,
+                "contributes only noise" if hides_failure else "stays out of the sum",
+                base.version,
+                error,
+                exc_info=error.__cause__ or (None if isinstance(error, SecaggError) else error),
+            )
+            return (model, PublicUpdate(len(model.tensors))) if hides_failure else reason
