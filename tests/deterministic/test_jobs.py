@@ -15,6 +15,7 @@ from secagg.administration.authority.membership import revoke_sites
 from secagg.administration.control.base_change import change_base
 from secagg.administration.control.synchronization import commit_decision
 from secagg.concurrency import get_core_count
+from secagg.errors import UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AbortReason, ArchiveJob
@@ -201,6 +202,24 @@ def test_archived_job_frees_its_model_on_every_node():
 
         world.call_client(lambda client: client.send_command(ArchiveJob(False)), SECOND_JOB)
         world.wait_for_more_versions(2, 20)
+
+
+def test_archived_job_whose_model_is_lost_stays_archived_and_serves_commands():
+    async def continue_job(client):
+        client.timeout_seconds = 5
+        with pytest.raises(UnavailableError):
+            await client.send_command(ArchiveJob(False))
+        await client.send_command(ArchiveJob())
+
+    with open_job_world(paused=True, layout=Layout(round_seconds=20, back_to_back=False)) as world:
+        world.call_client(lambda client: client.send_command(ArchiveJob()), SECOND_JOB)
+        world.run_for(2)
+        for node in world.nodes:
+            shutil.rmtree(node.directory.get_job_directory(SECOND_JOB) / "blobs/0")
+
+        world.call_client(continue_job, SECOND_JOB)
+
+        assert world.checkers[SECOND_JOB].state.is_archived
 
 
 def test_lost_model_of_one_job_stops_only_that_job():
