@@ -109,12 +109,16 @@ class BlobReplicator:
     def client(self) -> JobClient:
         return create_job_client(self._peers.client, self._job)
 
-    def _get_hedge_seconds(self, blob: BlobRef, transfer_count: int) -> float:
-        """Return the time for `transfer_count` transfers from or to the preferred peer."""
-        is_distant = any(
+    @property
+    def is_peer_distant(self) -> bool:
+        """Whether the preferred peer, which gets the first copy of each blob, is distant."""
+        return any(
             self._peers.distances.is_distant(node.name) for node in self._list_other_replicas()[:1]
         )
-        rate = _DISTANT_HEDGE_BYTES_PER_SECOND if is_distant else _HEDGE_BYTES_PER_SECOND
+
+    def _get_hedge_seconds(self, blob: BlobRef, transfer_count: int) -> float:
+        """Return the time for `transfer_count` transfers from or to the preferred peer."""
+        rate = _DISTANT_HEDGE_BYTES_PER_SECOND if self.is_peer_distant else _HEDGE_BYTES_PER_SECOND
         return _HEDGE_SECONDS + transfer_count * blob.size / rate
 
     async def load_view(

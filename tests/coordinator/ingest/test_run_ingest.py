@@ -33,6 +33,8 @@ from tests.support.polling import wait_until
 
 
 class Node:
+    is_peer_distant = False
+
     def __init__(self, path, memory=None):
         self.rounds = MemoryCoordinator(Membership(5, 3))
         self.rounds.advance_to_phase(Phase.UPLOAD)

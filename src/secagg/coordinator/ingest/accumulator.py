@@ -74,6 +74,8 @@ class Accumulator:
 
     async def _run_next_step(self) -> None:
         state, hints = self._state, self._services.follower.hints
+        if should_flush := hints.should_flush and hints.run == state.run.state.digest:
+            state.abandon_incomplete_checkpoint(self._get_time())
         if (task := self._committing) is not None:
             if task.done():
                 self._committing = None
@@ -82,14 +84,12 @@ class Accumulator:
                 self._committing = None
                 task.cancel()
         delay_seconds = state.get_checkpoint_delay(
-            self._get_time(),
-            should_flush=hints.should_flush and hints.run == state.run.state.digest,
-            needs_disk=self._needs_disk(),
+            self._get_time(), should_flush=should_flush, needs_disk=self._needs_disk()
         )
         if not (state.is_sum_valid or state.pending_slots):
             await self._reset_sum()
         elif delay_seconds == 0:
-            await self._start_checkpoint()
+            await self._start_checkpoint(is_last=should_flush)
         elif (upload := state.select_complete_upload()) is not None:
             await self._add_upload(upload)
         else:
@@ -140,10 +140,10 @@ class Accumulator:
             await asyncio.to_thread(self._sum.add_partial_sums, [data])
         self._state.record_sum_reset(self._get_time())
 
-    async def _start_checkpoint(self) -> None:
+    async def _start_checkpoint(self, *, is_last: bool) -> None:
         """Additions continue while a copy of the sum is replicated."""
         state = self._state
-        state.begin_checkpoint()
+        state.begin_checkpoint(is_replaceable=not is_last and self._services.blobs.is_peer_distant)
         partial_sum = await asyncio.to_thread(self._sum.pack)
         draft = CheckpointDraft(
             run=state.run,
@@ -154,5 +154,7 @@ class Accumulator:
             partial_sum=partial_sum,
             bundles=self._bundles,
         )
-        self._committing = asyncio.create_task(commit_checkpoint(self._services, draft))
+        self._committing = asyncio.create_task(
+            commit_checkpoint(self._services, draft, state.begin_submission)
+        )
         self._committing.add_done_callback(lambda _: self._changed.notify())

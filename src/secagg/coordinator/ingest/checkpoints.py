@@ -1,7 +1,7 @@
 """Stores a copy of the running sum on a majority of replicas, and has the leader commit it."""
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from secagg.concurrency import retry_until_available, run_until_first_returns
@@ -52,11 +52,17 @@ class CheckpointDraft:
     """By position, for every member."""
 
 
-async def commit_checkpoint(services: NodeServices, draft: CheckpointDraft) -> None:
-    """The caller cancels this if a committed state shows that no leader will accept `draft`."""
+async def commit_checkpoint(
+    services: NodeServices, draft: CheckpointDraft, begin_submission: Callable[[int], bool]
+) -> None:
+    """The caller cancels this if it abandons `draft`, or if no leader will accept it.
+
+    `begin_submission` takes the sequence number, and returns whether the leader may receive it.
+    """
     checkpoint = await retry_until_available(lambda: _replicate_draft(services, draft), 0.1)
-    # After a timeout the same checkpoint is sent again, which the leader ignores if it is known.
-    await retry_until_available(lambda: _send_checkpoint(services, checkpoint), 0.02)
+    if begin_submission(draft.sequence_number):
+        # After a timeout the same checkpoint is sent again, which the leader ignores if known.
+        await retry_until_available(lambda: _send_checkpoint(services, checkpoint), 0.02)
 
 
 async def _replicate_draft(services: NodeServices, draft: CheckpointDraft) -> Checkpoint:

@@ -16,6 +16,8 @@ uncommitted.
 
 A checkpoint is due some time after the oldest addition. It is due at once if that backlog is nearly
 full, if an upload waits for disk space or a buffer, or if every awaited upload is on a node.
+In the last case it replaces one that is still on its way to a distant replica, whose transfer would
+otherwise precede its own. A checkpoint that a leader may have received is never replaced.
 
 A mirror gets the prefix that a site could not send again before the slowest upload is expected to
 end, and all of a narrow upload. Nothing is mirrored if a whole repeat is quick, and only slow
@@ -113,6 +115,8 @@ class IngestState:
         self.sequence_number = 0
         self.pending_slots: frozenset[int] = frozenset()
         """The new members of checkpoint `sequence_number`, while that may still commit."""
+        self._is_replaceable = False
+        """Whether that checkpoint may be abandoned. No leader has received it then."""
         self._committed_at = -math.inf
         sum_size = run.upload_format.sum_size
         self._max_uncommitted_count = max(
@@ -318,9 +322,30 @@ class IngestState:
         due_at = max(times[0] + self._checkpoint_seconds, self._committed_at, leaderless_at)
         return now > due_at + get_stall_seconds(self.run)
 
-    def begin_checkpoint(self) -> None:
+    def begin_checkpoint(self, *, is_replaceable: bool = False) -> None:
         self.sequence_number += 1
         self.pending_slots = frozenset(self._uploads_by_stage[Stage.ADDED])
+        self._is_replaceable = is_replaceable
+
+    def begin_submission(self, sequence_number: int) -> bool:
+        """Return whether that checkpoint is still pending. It is then no longer replaceable."""
+        if is_pending := sequence_number == self.sequence_number and bool(self.pending_slots):
+            self._is_replaceable = False
+        return is_pending
+
+    def abandon_incomplete_checkpoint(self, now: float) -> None:
+        """Abandon a replaceable checkpoint that lacks added uploads, so that the last one is due.
+
+        Near the deadline it is kept, because its replacement might commit too late.
+        """
+        if (
+            self._is_replaceable
+            and self.is_sum_valid
+            and not self._uploads_by_stage[Stage.COMPLETE]
+            and len(self._uploads_by_stage[Stage.ADDED]) > len(self.pending_slots)
+            and now + get_stall_seconds(self.run) < self.run.attempt.upload_deadline
+        ):
+            self.pending_slots = frozenset()
 
     def adopt_view(self, run: RunView, committed_sequence_number: int, now: float) -> list[int]:
         """Return the slots whose files are no longer needed.
