@@ -31,7 +31,7 @@ from secagg.coordinator.leader.diagnosis import list_organization_problems
 from secagg.coordinator.leader.driver import Driver
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
-from secagg.coordinator.leader.reduced_shares import describe_reduced_shares
+from secagg.coordinator.leader.reduced_shares import ReducedShareCache
 from secagg.coordinator.leader.standby import StandbyDriver
 from secagg.coordinator.leader.state_store import StateRecord, StateStore
 from secagg.coordinator.leader.status import build_status
@@ -74,6 +74,7 @@ class Leadership:
         self._aggregators = AggregatorRegistry(services, self._hub)
         self._term: StateStore | None = None
         """Set while this replica leads."""
+        self._reduced_shares = ReducedShareCache()
         self._drivers: dict[str, Driver] = {}
         """By job. One whose model no replica can supply has a `StandbyDriver`."""
         self._joint_draw = JointDraw()
@@ -163,7 +164,8 @@ class Leadership:
             for name in other_jobs
             if (cause := self._describe_stall(name))
         )
-        shares = describe_reduced_shares(self._drivers[job].leader, status.time)
+        leader = self._drivers[job].leader
+        shares = self._reduced_shares.get_shares(leader, status.command_token, status.time)
         status = replace(status, problems=(*status.problems, *problems), reduced_shares=shares)
         return create_response(status)
 
