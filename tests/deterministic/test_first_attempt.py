@@ -58,3 +58,32 @@ def test_slow_site_that_only_a_long_trainer_delays_is_counted_in_the_retry(train
 
     assert not deferred.exclusions and not record.exclusions
     assert record.ended_at - record.opened_at < 32
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_training_times_defer_only_uploads_that_a_long_trainer_delays(seed):
+    with open_world(seed, LAYOUT) as world:
+        world.checker.max_error, world.checker.is_exclusion_allowed = 2e-4, True
+        world.checker.allowed_abort_reasons = {AbortReason.UPLOADS_DEFERRED}
+        world.workload.max_training_seconds = 45
+        world.sites[0].uplink.bytes_per_second = 4 * LAYOUT.parameter_count / 40
+        produce_update, seconds_by_site = world.workload.produce_update, {}
+
+        async def measure_training(index, model, context):
+            started_at = world.now
+            update = await produce_update(index, model, context)
+            seconds_by_site[index] = world.now - started_at
+            return update
+
+        world.workload.produce_update = measure_training
+        world.wait_for_version(1, 3 * LAYOUT.round_seconds)
+
+    *deferrals, last_record = world.checker.attempts
+    for record in world.checker.attempts:
+        assert record.ended_at - record.opened_at <= LAYOUT.round_seconds
+    assert all(parse_indexes(indexes) == [0] for indexes in last_record.exclusions.values())
+    if deferrals:
+        [deferred] = deferrals
+        assert not deferred.exclusions and not last_record.exclusions
+        slow_site_seconds = seconds_by_site.pop(0)
+        assert max(seconds_by_site.values()) > max(slow_site_seconds, 24)

@@ -175,7 +175,11 @@ def test_abandoned_recovery_beside_an_empty_disk_trains_nothing_and_can_be_undon
     wait_until(lambda: forks.list_ids() and read_stored_state(node).awaits_incarnation, "it joins")
     cluster.stop_nodes(*cluster.nodes)
     assert "is at version 3" in recover(node, "--from", forks.path)
-    cluster.start_nodes(used, third)  # The other two alone would resume, and reject the recovery.
+    cluster.start_nodes(used)  # The other two alone would resume, and reject the recovery.
+    Replica(node.path).wait_for_reason("unreachable")
+    cluster.start_all_nodes()
     deployment.get_status()
-    cluster.start_nodes(abandoned)
+    assert deployment.call_client(lambda client: client.get_head()) == expected_head
+    for name in (abandoned, third):
+        deployment.wait_until_complete(name)
     assert deployment.call_client(lambda client: client.get_head()) == expected_head

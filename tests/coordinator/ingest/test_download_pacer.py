@@ -135,6 +135,20 @@ def test_main_job_has_a_low_peak_and_no_later_report(seed, trained_fraction, max
     assert get_longest_wait([site for site in sites if site.rate == SLOW_RATE]) == 0
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_whole_models_without_a_prefetch_delay_no_report(seed):
+    """Their wait is bounded, so the peak is far above that with a prefetch."""
+    sites = create_sites(seed)
+    for site in sites:
+        site.holds_model = site.has_trained or site.rate <= SLOW_RATE
+
+    run_downloads(sites)
+
+    assert get_peak_gbps(sites) < 7
+    assert get_added_seconds(sites) < 1e-6
+    assert get_longest_wait([site for site in sites if site.rate == SLOW_RATE]) == 0
+
+
 @pytest.mark.parametrize(("has_prefetch", "max_seconds"), [(False, 0), (True, 5)])
 def test_fast_links_alone_wait_only_while_a_slow_one_is_expected(has_prefetch, max_seconds):
     sites = create_sites(site_counts={12_500_000: 300, 2_500_000: 100})
