@@ -18,6 +18,23 @@ A model that wrote none of this code reviewed it at about a457791a, against an h
 | D3 | Low | The manual | The privacy guarantee needs the threat model `malicious`, and an intact `privacy-budget.bin`. | Read |
 | D4 | Low | `site/rounds/privacy_budget.py` | A process that is forked during a charge keeps the lock. | Read |
 
+## State of the findings
+
+Another model, which wrote none of the fixes, read them and repeated the experiments at 76d896b2.
+
+| ID | State | Check |
+| --- | --- | --- |
+| T1 | Fixed in 559736f3 | The five runs open their attempt after 306 s, and no healthy site times out. A group that times out is not replaced, so 510 to 558 of 600 sites count. |
+| T2 | Fixed in 71d4dd97 | The delayed download gives 70, 110 and 130, and `test_budget_of_a_call_starts_with_the_call` covers the real client. A longer delay withdraws the site, and so its group. |
+| T3 | Fixed in 71d4dd97 | Read. A sum and a candidate get version 0. |
+| T4 | Fixed in 559736f3 | The removed site keeps a group of its own, and two new sites do not join it. |
+| T5 | Fixed in 559736f3 | The second process answers `not_offered`. Both were mocks in one process. |
+| J1 | Fixed in f3744154 | None of 142 whole draws in five federations misses 2^-40; the worst has 2^-42. The fix and the experiment share one approximation of Pareto sampling. |
+| D1 | Fixed in ea29d422 | A retry calls the trainer once, whatever its result. |
+| D2 | Fixed in ea29d422, except for time | NaN uploads noise and is charged; an exception or a crash takes the same path. A timeout still withdraws without a charge, and the report's time is visible. The manual excludes both. The operator no longer sees a failing trainer. |
+| T6, D3 | Documented | |
+| D4 | Fixed in ea29d422 | Read |
+
 ## Differential privacy
 
 The papers' texts were not available, apart from an abstract. Two of their authors' programs were:

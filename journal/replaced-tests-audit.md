@@ -70,3 +70,34 @@ A model that wrote none of them read the diff of the existing tests, checkers an
   `require_wait` in the new `supervised/test_staged_faults.py` got twice the time for its reason to appear.
 - The one excused deferral can still hide an abort that a minority fault causes in a scenario's first attempt.
 - Not read: the new test files, except the replacements named here and part of `test_long_trainers.py`.
+
+## Third check: the changes from 56566ebb to 0e2721b3
+
+A model that wrote none of them read the whole diff of the existing tests, the promise check and the simulator's records. No test file was deleted.
+
+| Test | What was weaker | Now |
+| --- | --- | --- |
+| `test_main_job_has_a_low_peak_and_no_later_report` | **Its workload became lighter, in no list, and the product fails the original.** Sites that have never trained now hold a model by default. With whole models, the peak is 6.6 to 6.7 Gbps against the old limit of 3.0. | Not restored. Their wait is bounded on purpose, and a prefetch normally avoids the case (`download-pacing.md`). `test_whole_models_without_a_prefetch_delay_no_report` has the original workload and its other two assertions, with a limit of 7 Gbps. The file's other old tests pass unchanged. |
+| `test_first_attempt.py` | Ten fixed pairs with one seed replaced eight seeds. The second check's version fails with seeds 3, 5 and 6, but it was wrong: each defers the uploads as designed, and then counts every site. | The eight seeds and random times are back beside the pairs. One deferral is permitted, only behind a longer trainer of over 24 s, and only if no site is then excluded. |
+| `test_abandoned_recovery_...` | The old start order was wrong, but the new one let the test end before the replica with the other history had started. | The recovered replica starts first and then both others, as the manual says. Both must then hold every version, and the head must be the same. It passed three of three runs. |
+
+- **Both disk tests** have sound preconditions. The interval in which a returning replica serves but does not vote is a known issue.
+- **`test_checker_finds_the_stall_from_a_shared_blob_directory`** accepts two violations and has slower trainers. Without its bug, that workload passes, so the bug causes the violation.
+- **The promise check** lets an early plan mask with a superset of the bound set. It now also checks that the sets are nested, and two injections cover that.
+- **The scenario checker** has only the second check's stricter rule. In `test_layers.py`, the package's root and the forecaster may now import `administration`.
+- The other changes follow signatures, add cases, or are stricter. New test files were not read, except those of the bit planes.
+
+## Review of the bit planes (83d4e5dd)
+
+No fault was found.
+
+| Question | Result |
+| --- | --- |
+| Average, floor and `error_bound` | 426 random plans had four dtypes, five tolerances, up to 60 sites, dropouts, and updates at the bound. Each was summed with the planned, the leader's and random limits. Every version was within both bounds. The leader's limits never aborted; 26 random ones aborted with `missed_floor`. |
+| One mask for different bytes | A run has one `MaskedUpload`. Its limit never rises or falls below a produced slice, and its ending is produced once. |
+| Resumption, mirrors and a new leader | In virtual time, 20 runs had one of 12 node faults during the planes, the limits or the endings. No block changed, every repeated ending had the same offset, and the first attempt counted every site. |
+| Two nodes that count differently | The digest covers the zeros, and the counters are in the masked trailer. So a node accepts only the one byte string. |
+| A lying coordinator | The truncated upload and the corrected checksum are functions of the full-width upload and checksum, so they show nothing more. A low limit only adds noise. This is an argument, not an experiment. |
+| Sizes and differential privacy | By reading: the slice count depends on link progress, the deadline and other jobs. A private run accepts only its fixed plan, which has no planes. |
+
+No test vector has planes, so nothing checks that section of `docs/protocol.md` against a second implementation. This review ran no planes on real processes.

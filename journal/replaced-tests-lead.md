@@ -33,4 +33,4 @@ Three injected bugs of `tests/deterministic/injected_bugs.py` follow changed sig
 
 `test_abandoned_recovery_beside_an_empty_disk_trains_nothing_and_can_be_undone` started all three replicas at once after its last `recover`. In one run the other two formed a
 majority 80 ms before the recovered one answered, which rejects the recovery, as `docs/operating/recover.md` says. The test now starts the third replica after the recovered
-majority serves. Its assertions are unchanged. Nobody independent has checked this change.
+majority serves. Its assertions are unchanged. `replaced-tests-audit.md` has its check and its final form.
