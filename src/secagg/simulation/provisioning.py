@@ -72,4 +72,4 @@ def _create_model(
 
 
 def _get_initial_settings(scenario: Scenario) -> dict[str, Any]:
-    return {**scenario.merge_settings(), "max_versions": scenario.versions, "paused": True}
+    return {"max_versions": scenario.versions, **scenario.merge_settings(), "paused": True}
