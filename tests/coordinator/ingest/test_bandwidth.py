@@ -52,7 +52,7 @@ def test_transfer_that_never_starts_releases_its_capacity():
     assert budget.request_capacity()
 
 
-def run_transfers(budget, node_rate, site_rate, stated_rate, bottleneck, seconds=300):
+def run_transfers(budget, node_rate, site_rate, stated_rate, bottleneck, seconds=300, **options):
     """Return the last third's utilization and peak concurrency, with a queue that never ends."""
     bytes_left, next_key, byte_count, peak_count = {}, 0, 0, 0
     generator = random.Random(1)
@@ -74,7 +74,9 @@ def run_transfers(budget, node_rate, site_rate, stated_rate, bottleneck, seconds
                 "other_program": get_available_fraction(0.0, load, 0.001),
                 "starvation": get_available_fraction(0.0, load, 0.1),
             }.get(bottleneck, 1.0)
-            budget.adjust_rate(now, idle_fraction, is_link_full=bottleneck == "link" and load == 1)
+            budget.adjust_rate(
+                now, idle_fraction, is_link_full=bottleneck == "link" and load == 1, **options
+            )
         while budget.request_capacity():
             budget.start_transfer(next_key, stated_rate, now, is_exempt=False)
             bytes_left[next_key], next_key = generator.uniform(50e6, 80e6), next_key + 1
@@ -121,3 +123,15 @@ def test_each_burst_starts_with_at_most_the_first_budget():
         budget.adjust_rate(now, 1.0, is_link_full=False)
 
     assert budget.rate == first_rate
+
+
+@pytest.mark.parametrize(
+    ("required_rate", "min_rate", "max_rate"), [(0, 0, 50e6), (112e6, 200e6, 260e6)]
+)
+def test_busy_machine_leaves_the_rate_that_the_rounds_require(required_rate, min_rate, max_rate):
+    """Other programs fill the cores and delay the probe. 112 MB/s is a share of four main jobs."""
+    utilization, _ = run_transfers(
+        create_budget(3), 1e9, 2.5e6, 2_500_000, "starvation", required_rate=required_rate
+    )
+
+    assert min_rate < utilization * 1e9 < max_rate

@@ -25,6 +25,8 @@ ADJUSTMENT_SECONDS = 4 * SAMPLE_SECONDS
 _ADJUSTMENT_FACTOR = 1.125
 _MIN_IDLE_FRACTION = 0.08
 """Of the CPU. The budget falls below this fraction, and rises above twice as much."""
+_REQUIRED_RATE_FACTOR = 2
+"""Of the mean rate over a round, because the uploads may have only its second half."""
 _MAX_OVERSUBSCRIPTION = 3
 """Of the throughput. Sites overstate their rates, so only a large shortfall shows a full link."""
 _MAX_SLOWDOWN_FACTOR = 2 * _MAX_OVERSUBSCRIPTION
@@ -110,10 +112,14 @@ class BandwidthBudget:
         self._has_refused |= load >= self._max_fast_count
         return load < fraction * self._max_fast_count
 
-    def adjust_rate(self, now: float, idle_fraction: float, *, is_link_full: bool) -> None:
+    def adjust_rate(
+        self, now: float, idle_fraction: float, *, is_link_full: bool, required_rate: float = 0.0
+    ) -> None:
         """Call every `ADJUSTMENT_SECONDS`. It also forgets the transfers that no worker reports.
 
         `idle_fraction` includes the node's unused share of cores that other programs fill.
+        `required_rate` is the node's share of all jobs' rounds. A lack of CPU never keeps the
+        budget below it, because the waiting sites would then miss their deadlines for certain.
         """
         self._transfers = {
             key: transfer
@@ -133,13 +139,17 @@ class BandwidthBudget:
         # Sites that state no rate demand only what they get, so their number must show a full link.
         unmeasured_count = sum(item.is_unmeasured for item in transfers)
         has_excess = unmeasured_count > _MAX_COUNT_GROWTH * self._count_at_peak
+        min_rate = _REQUIRED_RATE_FACTOR * required_rate
         if has_excess and throughput > self._peak_throughput / 2:
             rate = min(rate, throughput / _ADJUSTMENT_FACTOR)
         elif is_link_full:
             rate = min(rate, throughput)
+        elif rate < min_rate:
+            rate *= _ADJUSTMENT_FACTOR
         elif idle_fraction < _MIN_IDLE_FRACTION:
             # Running transfers end slowly, so repeated steps from `rate` would overshoot.
-            rate = min(rate, sum(item.demand for item in transfers) / _ADJUSTMENT_FACTOR)
+            demand = sum(item.demand for item in transfers)
+            rate = min(rate, max(demand / _ADJUSTMENT_FACTOR, min_rate))
         elif idle_fraction > 2 * _MIN_IDLE_FRACTION:
             rate *= _ADJUSTMENT_FACTOR
         rate = min(rate, _MAX_OVERSUBSCRIPTION * throughput)

@@ -189,7 +189,12 @@ class IngestOwner:
             )
             is_link_full = self._services.health.latencies.is_link_full
             for budget in (self._upload_budget, self._download_budget):
-                budget.adjust_rate(get_monotonic_time(), idle_fraction, is_link_full=is_link_full)
+                budget.adjust_rate(
+                    get_monotonic_time(),
+                    idle_fraction,
+                    is_link_full=is_link_full,
+                    required_rate=self._links.workload.node_rate,
+                )
             self._download_queue.start_transfers()
 
     async def _wait_for_ingest(self, run: bytes) -> RunIngest:
