@@ -11,7 +11,11 @@ import pytest
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import Report
 from secagg.protocol.operations import AbortReason
+from secagg.protocol.rounds.pacing import Pacing
+from secagg.protocol.rounds.report_timing import ReportTiming
 from secagg.protocol.rounds.slice_limits import plan_slice_limits
+from secagg.protocol.rounds.state import UploadMeasurement
+from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import BLOCK_VALUES
 from secagg.protocol.vector.noise import compute_noise, compute_truncation_noise
 from secagg.protocol.vector.plane_writer import PlaneWriter
@@ -201,3 +205,43 @@ def test_planes_must_surround_the_planned_bits(changes):
 
     with pytest.raises(ProtocolError, match=next(iter(changes))):
         aggregation.create_format(**changes)
+
+
+@pytest.mark.parametrize(
+    ("late_mbps", "other_mbps", "plane_bits", "is_deferred"),
+    [
+        ([1.14, 1.2, 1.28], 1.9, 1, False),
+        ([1.14, 1.2, 1.28], 1.9, 0, True),  # The last plan had no planes.
+        ([1.14, 1.2, 1.28], 1.4, 1, True),  # No site has time for extra slices.
+        ([1.05], 1.9, 1, True),  # Its blocks alone are late.
+        ([1.14] * 6, 1.9, 1, True),  # Together they need too much noise.
+    ],
+)
+def test_deferral_allows_for_omitted_slices(late_mbps, other_mbps, plane_bits, is_deferred):
+    """The main job with 42 further slow links, after a last report at 226 s."""
+    bit_size, settings = 2_500_000, Settings(round_seconds=600)
+    last_upload = UploadMeasurement(
+        100, 25 * bit_size, 20 * bit_size, plane_bits * bit_size, 3 * plane_bits * bit_size
+    )
+    pacing = Pacing(
+        window_seconds=570,
+        small_sum_seconds=15,
+        base_version=1,
+        model_size=32 * bit_size,
+        delta_size=12 * bit_size,
+        upload_size=last_upload.byte_count,
+        narrow_upload_size=last_upload.narrow_byte_count,
+    )
+    rates = [int(mbps * 125_000) for mbps in late_mbps + [other_mbps] * 42]
+    timing = ReportTiming(
+        SimpleNamespace(
+            state=SimpleNamespace(last_upload=last_upload), pacing=pacing, expected_pacing=pacing
+        ),
+        SimpleNamespace(
+            attempt=SimpleNamespace(settings=settings), context=SimpleNamespace(sample=rates)
+        ),
+        SimpleNamespace(get_report=lambda rate: Report(download_rate=rate, upload_rate=rate)),
+        now=226,
+    )
+
+    assert bool(timing.list_late_uploads(range(len(rates)), 570)) == is_deferred

@@ -231,7 +231,9 @@ class PhaseCollection:
             upload_size = report.upload_bytes_left
             if report.run != view.state.digest or upload_size is None:
                 upload_size = view.upload_format.get_planned_size(position)
-            demands = [(self.get_upload_deadline(position), (0, upload_size))]
+            # Other sites may make up for the planned slices. A report may precede that limit.
+            min_size = max(0, upload_size - view.upload_format.get_omissible_size(position))
+            demands = [(self.get_upload_deadline(position), (0, min_size))]
             self._update_lateness(position, report, demands, now)
             if position not in self._late_since and self.get_exclusion(position, now) is None:
                 transfer_seconds = max(transfer_seconds, -get_site_slack(0, report, 0, upload_size))

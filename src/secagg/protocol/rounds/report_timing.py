@@ -5,6 +5,7 @@ after its own site's report, but has more bits. Sites are identified by position
 """
 
 import dataclasses
+import statistics
 from collections.abc import Collection, Iterable
 
 from secagg.protocol.messages import Report
@@ -25,6 +26,10 @@ _UPLOAD_RESERVE_FACTOR = 1.25
 """Of an upload's duration: with this much time, it is safe."""
 _RATE_MARGIN = 1.1
 """With less than this, an upload counts as late, because a link's rate varies."""
+_SHARED_RATE_MARGIN = 1.05
+"""The same for uploads that share a noise budget, whose links are rarely all slower at once."""
+_RELEASED_SHARE = 3 / 4
+"""Of its noise variance, by a site that sends at least one bit plane more than planned."""
 _TRAINING_FRACTION = 1 / 10
 """Of the upload window: the training time that is assumed for a site on a slow link."""
 
@@ -188,7 +193,7 @@ class ReportTiming:
 
         return any(map(is_lost, starts))
 
-    def list_late_uploads(self, positions: Iterable[int], deadline: float) -> list[int]:
+    def list_late_uploads(self, positions: Collection[int], deadline: float) -> list[int]:
         """Return the sites whose uploads would miss `deadline` if a plan were measured now."""
         # If the queue is that long, the nodes are too slow for any attempt.
         is_queue_bounded = self._queue_seconds < self.view.pacing.window_seconds / 2
@@ -198,7 +203,45 @@ class ReportTiming:
             seconds = self._estimate_upload_seconds(self._get_report(position))
             return not self._ends_in_time(max(seconds, queue_seconds), deadline)
 
-        return list(filter(is_late, positions))
+        late_positions = list(filter(is_late, positions))
+        if not late_positions or not self._ends_in_time(queue_seconds, deadline):
+            return late_positions
+        return [] if self._can_omit_slices(late_positions, positions, deadline) else late_positions
+
+    def _can_omit_slices(
+        self, late_positions: Iterable[int], positions: Iterable[int], deadline: float
+    ) -> bool:
+        """Whether bit planes like the last plan's would end the late uploads in time.
+
+        Each must keep the usual margin at its minimum size. And each bit that one omits multiplies
+        its share of the noise by 4, for which the slow sites with ample time must make up.
+        """
+        last_upload, pacing = self.view.state.last_upload, self.view.expected_pacing
+        if last_upload is None or not last_upload.plane_byte_count:
+            return False
+        settings, excess_share = self.run.attempt.settings, 0.0
+        seconds_left = deadline - self.now - settings.heartbeat_seconds
+        for report in map(self._get_report, late_positions):
+            min_size = pacing.narrow_upload_size - last_upload.omissible_byte_count
+            min_seconds = get_transfer_seconds((min_size, report.upload_rate))
+            if not pacing.is_slow_link(report) or not self._ends_in_time(min_seconds, deadline):
+                return False
+            sent_size = seconds_left * report.upload_rate / _SHARED_RATE_MARGIN
+            missing_size = max(0.0, pacing.narrow_upload_size - sent_size)
+            excess_share += 4 ** (missing_size / last_upload.plane_byte_count) - 1
+        # Near the deadline, no site sends a slice beyond the plan.
+        ample_seconds = (
+            seconds_left - 2 * settings.liveness_timeout_seconds
+        ) / _UPLOAD_RESERVE_FACTOR
+        durations = [
+            self._estimate_upload_seconds(report)
+            for report in map(self._get_report, positions)
+            if pacing.is_slow_link(report)
+        ]
+        # A much faster upload is not narrow, and so has no share.
+        min_narrow_seconds = statistics.median_high(durations) / RATE_VARIATION
+        ample_count = sum(min_narrow_seconds < item <= ample_seconds for item in durations)
+        return excess_share < _RELEASED_SHARE * ample_count
 
     def _ends_in_time(self, upload_seconds: float, deadline: float) -> bool:
         start = self.now + self.run.attempt.settings.heartbeat_seconds

@@ -225,6 +225,10 @@ class UploadMeasurement(Document, frozen=True):
     """Of one upload at full width."""
     narrow_byte_count: int = 0
     """Of the largest narrow upload, or 0 if the plan had none."""
+    plane_byte_count: int = 0
+    """Of one of its bit planes, or 0 if it had none."""
+    omissible_byte_count: int = 0
+    """Of its planned slices."""
 
     @property
     def byte_counts(self) -> tuple[int, int]:

@@ -277,6 +277,13 @@ class UploadFormat:
         optional_size = offsets[-1] - offsets[slice_count] if self.is_narrow(position) else 0
         return self.get_upload_size(position) - optional_size
 
+    def get_omissible_size(self, position: int) -> int:
+        """Return the bytes of the planned slices, which the leader may let the site omit."""
+        if self.planes is None or not self.is_narrow(position):
+            return 0
+        offsets = self.list_slice_offsets(position)
+        return offsets[self.planes.planned_slice_count] - offsets[0]
+
     def _get_layout(self, position: int) -> _Layout:
         if (phase := self._phases.get(position)) not in self._layouts_by_phase:
             self._layouts_by_phase[phase] = self._compute_layout(position)

@@ -9,6 +9,7 @@ from secagg.protocol.rounds.slice_limits import plan_slice_limits
 from secagg.protocol.rounds.state import UploadMeasurement
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
+from secagg.protocol.vector.bit_planes import PHASE_COUNT
 from secagg.protocol.wire import list_positions
 
 
@@ -68,9 +69,17 @@ class UploadPlanner(PhasePlanner):
         majority_sent_at = now if self._majority_sent_at is None else self._majority_sent_at
         seconds = min(2 * (majority_sent_at - started_at), now - started_at)
         upload_format, positions = run.upload_format, list_positions(run.uploaders)
-        narrow_sizes = map(
-            upload_format.get_planned_size, filter(upload_format.is_narrow, positions)
+        narrow_positions = list(filter(upload_format.is_narrow, positions))
+        measurement = UploadMeasurement(
+            max(seconds, 0.0),
+            run.upload_sizes[-1],
+            max(map(upload_format.get_planned_size, narrow_positions), default=0),
         )
-        return UploadMeasurement(
-            max(seconds, 0.0), run.upload_sizes[-1], max(narrow_sizes, default=0)
+        if upload_format.planes is None or not narrow_positions:
+            return measurement
+        offsets = upload_format.list_slice_offsets(narrow_positions[0])
+        return replace(
+            measurement,
+            plane_byte_count=offsets[PHASE_COUNT] - offsets[0],
+            omissible_byte_count=min(map(upload_format.get_omissible_size, narrow_positions)),
         )
