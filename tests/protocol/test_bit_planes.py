@@ -245,3 +245,38 @@ def test_deferral_allows_for_omitted_slices(late_mbps, other_mbps, plane_bits, i
     )
 
     assert bool(timing.list_late_uploads(range(len(rates)), 570)) == is_deferred
+
+
+def test_layout_follows_the_specification():
+    """The masked words come from the same site's upload at full width. See docs/protocol.md."""
+    aggregation, upload_format = create_aggregation(12, 3, 2 * BLOCK_VALUES + 9)
+    encoding, rank, slice_limit = upload_format.encoding, 2, 19
+    full_format = aggregation.create_format(narrow_positions=bytes(2))
+    data = np.frombuffer(read_upload(aggregation.create_upload(full_format, rank)), np.uint8)
+    blocks, narrow_segments = b"", []
+    for segment in aggregation.base.segments:
+        width = encoding.widths[segment.tensor_index]
+        is_narrow = upload_format.narrow_flags[segment.tensor_index]
+        word_width = min(width, 32)
+        packed, data = np.split(data, [-(-segment.size * word_width // 8)])
+        bits = np.unpackbits(packed, count=segment.size * word_width, bitorder="little")
+        bits = bits.reshape(segment.size, word_width)
+        kept_bits = bits[:, encoding.max_dropped_bits * is_narrow :]
+        blocks += np.packbits(kept_bits, bitorder="little").tobytes()
+        if is_narrow:
+            narrow_segments.append((segment.vector_offset // BLOCK_VALUES, bits))
+    slices = b"".join(
+        np.packbits(
+            bits[:, encoding.max_dropped_bits - 1 - index // 16] * (index < slice_limit),
+            bitorder="little",
+        ).tobytes()
+        for index in range(16 * (encoding.max_dropped_bits - encoding.min_dropped_bits))
+        for block_index, bits in narrow_segments
+        if (rank + block_index) % 16 == index % 16
+    )
+    upload = aggregation.create_upload(upload_format, rank)
+    upload.limit_slices(slice_limit)
+
+    vector = bytes(read_upload(upload)[: upload_format.get_vector_size(rank)])
+
+    assert vector.startswith(blocks) and vector.endswith(slices) and any(slices)
