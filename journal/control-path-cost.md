@@ -38,6 +38,24 @@ took 2.4 microseconds. The interpreter waits for memory, and in a virtual machin
 
 The third to fifth changes together took the sixth from 70.6 to 64.5 and from 67.6 to 65.7 core-seconds.
 
+## Result
+
+**The target is missed, and the full size shows no gain.** `alliance.toml` at 1c43a66d took 271, 270, 279 and 246 core-seconds, against 247, 256, 256 and 260 at e0a76cee. I had expected 205.
+
+- The load average was 50 to 160, against 25 to 75. With every processor busy, each process shares its core and its caches. I did not measure by how much that inflates CPU time.
+- The prefetch of `download-pacing.md` sends 32 GB more in version 1, and 4 to 5 more in versions 2 and 3, at about 0.8 s for each GB.
+- The simulator asks for the status every second. That answer has grown, and was a quarter of the cores' Python samples in a report phase.
+
+The sixth, with one worker in both, compares cbc07641 with 1c43a66d at the same time, at a load of 110. The plans' widths vary by chance, and the last version prefetches nothing.
+
+| Version | Core-seconds before | After | GB moved before | After |
+| --- | --- | --- | --- | --- |
+| 1, with the cold start's downloads in the bytes | 63.0 | 70.7 | 19.7 | 26.6 |
+| 2 | 68.5 | 71.6 | 15.3 | 18.5 |
+| 3 | 66.3 | 62.2 | 15.3 | 13.1 |
+
+So in a federation's first rounds, the prefetch costs as much as these changes gain, apart from the worker count. A run on a quiet machine, and one of later rounds, are missing.
+
 ## What failed
 
 - **A record layer outside OpenSSL** gained nothing; see `record-layer.md`.

@@ -94,3 +94,10 @@ A whole model takes a 20 Mbps link 32 s without any wait. In a sample of 20, no 
 
 This is not a proof that every site of 0.3.0 counts. In round 2 of the main job, a fast link may get its model up to about 17 s later than the earliest time at which that release's queue could have ended.
 A site that had no time to prefetch needs the whole model within the same 48 s, which raises the peak instead.
+
+### At full size
+
+At 1c43a66d and a load of 50 to 160, the 10 s peaks to sites were 2.0, 3.7, 3.5 and 1.8 Gbps, against 0.6, 5.0, 4.3 and 2.1. No live site was cut off. **Rounds 2 and 3 still miss the target.**
+The prefetch itself stays at about 1 Gbps. The excess lies between 9 and 21 s after the opening, and ends with a burst of 4.3 Gbps. The probable cause is the latest start of the 20 Mbps links, which
+allows for half of their rate and so falls at about 24 s. The node's rate is computed for their ends, so some are still waiting then, and start together. The fluid model does not show it.
+A latest start at their full rate would be 36 s, but their delta could then end later than a whole model did in 0.3.0. That was not tried.

@@ -473,3 +473,15 @@ and 12.5-bit deltas. These figures are from 32 cores at a load average near 80.
 | Stored for each version, on each replica | 34.6 MiB |
 | `model get` of a version that needs 1 delta | 1.7, 1.9 s |
 | `model get` of a version that needs 15, the most | 6.3, 7.7 s |
+
+## The main job at e0a76cee
+
+`secagg simulate scenarios/alliance.toml` at e0a76cee counted every live site, and no attempt aborted. The load average fell from about 75 in versions 1 and 2 to 25 afterward.
+
+| | Version 1, a cold start | Version 2 | Version 3, leader killed in the upload | Version 4, leader killed in the reveal | Target |
+| --- | --- | --- | --- | --- | --- |
+| Seconds since the previous version | 404, from its opening | 392 | 390 | 395 | 400 |
+| Seconds from the last upload to the version | 3.4 | 2.5 | 1.7 | 3.8 | 2; 4 with a kill |
+| Core-seconds | 247 | 256 | 256 | 260 | 215, missed |
+| GB from sites; written to files | 38.5; 15.0 | 36.9; 16.0 | 38.7; 18.7 | 36.2; 19.3 | 38; 20 |
+| Peak Gbps over 10 s, from sites; to sites | 2.4; 0.6 | 2.2; 5.0 | 2.5; 4.3 | 2.2; 2.1 | 2.5 |
