@@ -74,6 +74,34 @@ def test_surplus_connections_of_a_burst_close_before_the_keep_alive_timeout():
     asyncio.run(run_test())
 
 
+@pytest.mark.parametrize(("port_offset", "expected_count"), [(0, 3), (1, MAX_IDLE_COUNT)])
+def test_idle_count_applies_only_to_its_endpoint(port_offset, expected_count):
+    transports, barrier = [], asyncio.Barrier(BURST_SIZE)
+
+    async def handle_request(request):
+        transports.append(request.transport)
+        await barrier.wait()
+        return web.Response()
+
+    def count_open_connections():
+        return sum(not transport.is_closing() for transport in transports)
+
+    async def run_test():
+        connector = LifoConnector(keepalive_timeout=600)
+        async with (
+            RawTestServer(handle_request) as server,
+            aiohttp.ClientSession(connector=connector) as session,
+            asyncio.timeout(30),
+        ):
+            connector.set_idle_count(server.host, server.port + port_offset, 3)
+            await asyncio.gather(*(session.get(server.make_url("/")) for _ in range(BURST_SIZE)))
+            while connector._surplus_timer or count_open_connections() > expected_count:
+                await asyncio.sleep(0.05)
+            assert count_open_connections() == expected_count
+
+    asyncio.run(run_test())
+
+
 def test_cancelled_request_discards_its_unsent_bytes():
     async def iterate_body():
         yield bytes(BODY_BYTES)

@@ -5,6 +5,7 @@ import contextlib
 import socket
 import struct
 import time
+from collections.abc import Mapping
 
 import aiohttp
 from aiohttp.client_proto import ResponseHandler
@@ -33,6 +34,15 @@ class LifoConnector(aiohttp.TCPConnector):
     """
 
     _surplus_timer: asyncio.TimerHandle | None = None
+    _idle_counts: Mapping[tuple[str, int | None], int] = {}
+    """By host and port, where it is not `MAX_IDLE_COUNT`."""
+
+    def set_idle_count(self, host: str, port: int, count: int) -> None:
+        """Keep up to `count` connections to that endpoint for the whole keep-alive timeout."""
+        self._idle_counts = {**self._idle_counts, (host.lower(), port): count}
+
+    def _get_idle_count(self, key: ConnectionKey) -> int:
+        return max(self._idle_counts.get((key.host, key.port), 0), MAX_IDLE_COUNT)
 
     def _release(
         self, key: ConnectionKey, protocol: ResponseHandler, *, should_close: bool = False
@@ -43,7 +53,7 @@ class LifoConnector(aiohttp.TCPConnector):
         super()._release(key, protocol, should_close=should_close)
         if (connections := self._conns.get(key)) and connections[-1][0] is protocol:
             connections.rotate()
-            if len(connections) > MAX_IDLE_COUNT:
+            if len(connections) > self._get_idle_count(key):
                 self._start_surplus_timer()
 
     def _start_surplus_timer(self) -> None:
@@ -55,8 +65,9 @@ class LifoConnector(aiohttp.TCPConnector):
     def _close_surplus_connections(self) -> None:
         self._surplus_timer = None
         max_release_time = time.monotonic() - SURPLUS_TIMEOUT_SECONDS
-        for connections in self._conns.values():
-            while len(connections) > MAX_IDLE_COUNT and connections[-1][1] <= max_release_time:
+        for key, connections in self._conns.items():
+            idle_count = self._get_idle_count(key)
+            while len(connections) > idle_count and connections[-1][1] <= max_release_time:
                 connections.pop()[0].close()
-            if len(connections) > MAX_IDLE_COUNT:
+            if len(connections) > idle_count:
                 self._start_surplus_timer()

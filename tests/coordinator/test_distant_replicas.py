@@ -13,9 +13,9 @@ from aiohttp import web
 from secagg.coordinator import blob_pull
 from secagg.coordinator.blob_pull import PULL_PATH, announce_pull
 from secagg.coordinator.blob_stream import BlobStream
-from secagg.coordinator.distances import MAX_STREAM_COUNT, Distances
+from secagg.coordinator.distances import MAX_PULL_STREAM_COUNT, MAX_STREAM_COUNT, Distances
 from secagg.coordinator.peers import Peers
-from secagg.coordinator.range_download import RANGE_BYTES
+from secagg.coordinator.range_download import RANGE_BYTES, plan_ranges
 from secagg.protocol.vector.delta import create_delta
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import create_blob_ref
@@ -74,9 +74,11 @@ def test_distant_replicas_download_only_the_delta_in_ranges(tmp_path):
             assert sum(map(has_version, stores)) >= 2
             await wait_until(lambda: all(map(has_version, stores)))
             assert stores[1].read_blob(0, BASE_BLOB.digest) == BASE
-        range_count = -(-len(DELTA) // RANGE_BYTES)
-        assert range_count > 1
-        assert counts == {("POST", PULL_PATH): 2, ("GET", DELTA_BLOB.digest.hex()): 2 * range_count}
+        range_count = sum(
+            len(plan_ranges(0, len(DELTA), DISTANCES.get_pull_stream_count(name))) for name in "12"
+        )
+        assert range_count > 2
+        assert counts == {("POST", PULL_PATH): 2, ("GET", DELTA_BLOB.digest.hex()): range_count}
 
     asyncio.run(check())
 
@@ -186,6 +188,38 @@ def test_checkpoint_reaches_only_the_nearest_replica_by_a_pull(tmp_path):
 )
 def test_stream_count_follows_the_round_trip(seconds, expected_count):
     assert create_distances({"peer": seconds}).get_stream_count("peer") == expected_count
+
+
+@pytest.mark.parametrize(
+    ("seconds", "descriptor_count", "expected_count"),
+    [(0.004, 2**16, 1), (0.03, 2**16, 25), (0.4, 2**16, MAX_PULL_STREAM_COUNT), (0.4, 1024, 32)],
+)
+def test_pull_stream_count_follows_the_round_trip_and_the_descriptor_limit(
+    monkeypatch, seconds, descriptor_count, expected_count
+):
+    monkeypatch.setattr("resource.getrlimit", lambda kind: (descriptor_count, descriptor_count))
+
+    assert create_distances({"peer": seconds}).get_pull_stream_count("peer") == expected_count
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_ranges_cover_the_bytes_once_and_never_grow(seed):
+    generator = np.random.default_rng(seed)
+    offset, size = sorted(int(2**exponent) for exponent in generator.uniform(0, 28, 2))
+
+    ranges = plan_ranges(offset, size, int(generator.integers(1, MAX_PULL_STREAM_COUNT + 1)))
+
+    assert [offset, *(stop for _, stop in ranges)] == [*(start for start, _ in ranges), size]
+    sizes = [stop - start for start, stop in ranges]
+    assert sizes == sorted(sizes, reverse=True)
+    assert all(0 < item <= RANGE_BYTES for item in sizes)
+
+
+def test_last_range_of_every_connection_fits_into_one_congestion_window():
+    sizes = [stop - start for start, stop in plan_ranges(0, 70_000_000, 32)]
+
+    assert sizes[0] == RANGE_BYTES
+    assert max(sizes[-32:]) < 56_000
 
 
 def exchange_pings(monkeypatch, round_trips):

@@ -18,7 +18,7 @@ from typing import Annotated
 import msgspec
 
 from secagg.concurrency import get_monotonic_time, run_in_thread_to_completion
-from secagg.coordinator.distances import MAX_STREAM_COUNT
+from secagg.coordinator.distances import MAX_PULL_STREAM_COUNT
 from secagg.errors import ProtocolError
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.model import Model
@@ -44,7 +44,7 @@ class DerivedModel(Document, frozen=True):
 
 class Pull(Document, frozen=True):
     source_name: str
-    stream_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_STREAM_COUNT)]
+    stream_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PULL_STREAM_COUNT)]
     blob: BlobRef
     model: DerivedModel | None = None
     """If set, `blob` is the delta that yields this model, which the replica stores too."""

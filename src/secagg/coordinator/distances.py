@@ -10,8 +10,12 @@ import struct
 from collections import defaultdict, deque
 
 from secagg.concurrency import get_monotonic_time
+from secagg.transport.tls_server import get_max_handshake_count
 
 MAX_STREAM_COUNT = 32
+MAX_PULL_STREAM_COUNT = 128
+_PULL_BYTES_PER_SECOND = 45e6
+"""A commit awaits each pull, whose connections start slowly and idle between their ranges."""
 _STREAM_WINDOW_BYTES = 56_000
 """What CUBIC sends in each round trip at a packet loss of 0.1%."""
 _TARGET_BYTES_PER_SECOND = 30e6
@@ -67,5 +71,13 @@ class Distances:
 
     def get_stream_count(self, name: str) -> int:
         """Return how many connections a large transfer needs, because loss limits each one."""
-        window_bytes = _TARGET_BYTES_PER_SECOND * self.get_round_trip_seconds(name)
-        return min(max(math.ceil(window_bytes / _STREAM_WINDOW_BYTES), 1), MAX_STREAM_COUNT)
+        return min(self._count_streams(name, _TARGET_BYTES_PER_SECOND), MAX_STREAM_COUNT)
+
+    def get_pull_stream_count(self, name: str) -> int:
+        """Return the count for a pull from this node, whose listener must accept two at once."""
+        max_count = min(max(get_max_handshake_count() // 2, 1), MAX_PULL_STREAM_COUNT)
+        return min(self._count_streams(name, _PULL_BYTES_PER_SECOND), max_count)
+
+    def _count_streams(self, name: str, bytes_per_second: float) -> int:
+        window_bytes = bytes_per_second * self.get_round_trip_seconds(name)
+        return max(math.ceil(window_bytes / _STREAM_WINDOW_BYTES), 1)

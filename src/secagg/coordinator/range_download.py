@@ -6,13 +6,26 @@ from collections.abc import AsyncGenerator, Awaitable, Callable
 
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.vector.model import split_range
 from secagg.transport.job_client import JobClient
 
 RANGE_BYTES = 256 * 1024
-"""A request costs one idle round trip, and the slowest connection's last range ends the file."""
+"""The largest range. A request costs one idle round trip."""
+_MIN_RANGE_BYTES = 48 * 1024
+"""About one congestion window of a lossy path."""
+_REMAINING_RANGES_PER_STREAM = 3
 _BUFFERED_RANGES_PER_STREAM = 8
 """How far the other connections may run ahead of a slow one."""
+
+
+def plan_ranges(offset: int, size: int, stream_count: int) -> list[tuple[int, int]]:
+    """The ranges shrink toward `size`, because the slowest connection's last one ends the file."""
+    ranges = []
+    while offset < size:
+        range_size = (size - offset) // (_REMAINING_RANGES_PER_STREAM * stream_count)
+        stop = min(offset + min(max(range_size, _MIN_RANGE_BYTES), RANGE_BYTES), size)
+        ranges.append((offset, stop))
+        offset = stop
+    return ranges
 
 
 async def iterate_ranges(
@@ -50,9 +63,7 @@ async def iterate_ranges(
             )
         return body
 
-    ranges = deque(
-        (offset + start, offset + stop) for start, stop in split_range(size - offset, RANGE_BYTES)
-    )
+    ranges = deque(plan_ranges(offset, size, stream_count))
     downloads: deque[asyncio.Task[bytes]] = deque()
     try:
         while ranges or downloads:

@@ -529,7 +529,8 @@ class BlobReplicator:
         if not local_copies or not all(map(_has_succeeded, local_copies)):
             return False
         peers, last_chunk = self._peers, b""
-        pull = Pull(peers.config.name, peers.distances.get_stream_count(replica.name), blob, model)
+        stream_count = peers.distances.get_pull_stream_count(replica.name)
+        pull = Pull(peers.config.name, stream_count, blob, model)
         try:
             with self.progress.track_transfer(replica.name) as transfer:
                 async with self.client.open_response(
@@ -554,6 +555,10 @@ class BlobReplicator:
             source := next((item for item in nodes if item.name == pull.source_name), None)
         ) is None:
             raise UnavailableError(f"source_name={pull.source_name!r} is not a linked node")
+
+        # A version's delta follows the last checkpoint within seconds, and saves the handshakes.
+        endpoint = self._peers.get_worker_endpoint(source)
+        self._peers.client.retain_connections(endpoint, pull.stream_count)
 
         async def download_blob(blob: BlobRef) -> None:
             await self._fetch_ranges(source, blob, pull.stream_count, report_progress)

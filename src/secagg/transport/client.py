@@ -222,6 +222,10 @@ class HttpClient:
         """Each context has its own pool of connections."""
         return self.ssl_context
 
+    def retain_connections(self, endpoint: Endpoint, count: int) -> None:
+        """Keep up to `count` idle connections to `endpoint` until their keep-alive timeout."""
+        self._connector.set_idle_count(endpoint.host, endpoint.port, count)
+
     async def __aenter__(self) -> Self:
         return self
 

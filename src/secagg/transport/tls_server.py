@@ -333,14 +333,19 @@ class TlsTransport(asyncio.Transport):
             self._loop.call_soon(protocol.connection_lost, error)
 
 
+def get_max_handshake_count() -> int:
+    """Return how many handshakes a listener has in progress before it aborts the oldest."""
+    max_descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return min(_MAX_HANDSHAKE_COUNT, max_descriptor_count // 16)
+
+
 async def accept_forever(
     listener: socket.socket,
     get_context: Callable[[], SSL.Context],
     create_protocol: Callable[[], asyncio.Protocol],
 ) -> NoReturn:
     """Unauthenticated connections hold at most an eighth of the process's descriptors."""
-    max_descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-    max_count = min(_MAX_HANDSHAKE_COUNT, max_descriptor_count // 16)
+    max_count = get_max_handshake_count()
     shared = _ListenerState()
     queue = AcceptQueue(listener, max_count)
     with contextlib.closing(queue):
