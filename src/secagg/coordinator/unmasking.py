@@ -40,6 +40,8 @@ _MIN_DISTRIBUTED_MASK_BYTES = 8 * 2**30
 _EXCHANGES_PER_REQUEST = 400
 _MAX_SEED_REQUEST_COUNT = 48
 _SECONDS_PER_EXCHANGE = 200e-6
+_SEED_REQUEST_ROUND_TRIP_COUNT = 5
+"""Of a new connection: two handshakes, and the slow start of the request and the response."""
 _MAX_REQUEST_BYTES = 2**28
 
 
@@ -124,17 +126,23 @@ def list_unmasking_routes(services: NodeServices) -> list[web.RouteDef]:
 async def derive_pairwise_masks(
     services: NodeServices, run: bytes, trailer_size: int, sites: Sequence[DroppedSite]
 ) -> list[PairwiseMasks]:
-    """Key exchanges hold the GIL, so large batches go to worker processes."""
-    nodes = services.peers.connected_nodes
+    """Key exchanges hold the GIL, so large batches go to the workers of near enough nodes."""
     exchange_count = sum(len(site.neighbor_keys) for site in sites)
+    # Even if one worker got a third of the batches, it would finish within this time.
+    compute_seconds = exchange_count * _SECONDS_PER_EXCHANGE / 3
+    nodes = [
+        node
+        for node in services.peers.connected_nodes
+        if services.peers.distances.get_round_trip_seconds(node.name)
+        <= compute_seconds / _SEED_REQUEST_ROUND_TRIP_COUNT
+    ]
     if not nodes or exchange_count < 2 * _EXCHANGES_PER_REQUEST:
         return [await asyncio.to_thread(_SeedRequest(run, trailer_size, sites).derive_masks)]
     request_count = min(exchange_count // _EXCHANGES_PER_REQUEST, _MAX_SEED_REQUEST_COUNT)
 
     async def derive_batch(node: NodeAddress, job: _SeedRequest) -> PairwiseMasks:
         with contextlib.suppress(SecaggError, TimeoutError):
-            # Even if one worker got a third of the batches, it would finish within this time.
-            async with asyncio.timeout(0.3 + exchange_count * _SECONDS_PER_EXCHANGE / 3):
+            async with asyncio.timeout(0.3 + compute_seconds):
                 endpoint = services.peers.get_worker_endpoint(node)
                 body = await services.peers.client.request(
                     endpoint, "POST", "/v1/seeds", body=encode(job)
