@@ -82,6 +82,60 @@ then remained, and the steps of a publication took 4.7 and 5.3 s. From the last 
 
 The proxy has one thread. With 0.15 of a core, on a machine whose tests shared its session, a publication took 26 s.
 
+## From the last upload to the version
+
+**Problem.** At full size this took 9.9 s, and 11 to 17 s with only the path of 150 ms left. The target is 10 s.
+
+**Method.** Variants ran at the same time, with 20M parameters, 3 to 6 sites, and two of three replicas alive at 150 ms, 300 Mbps and 0.1% loss. "Router" is kernel CUBIC
+in network namespaces, with a queue of 100 ms; its times start when the last upload's addition does. "Proxy" is `secagg simulate`. Nothing was run at full size.
+
+One traced publication of 12.8 s (proxy, three replicas):
+
+| Step | Seconds |
+| --- | --- |
+| Add, hear of the flush, pack, write the sum | 1.1 |
+| Pull the sum of 70 MB; the path's limit is 1.9 | 3.7 to 4.6 |
+| Commits of the checkpoints and the freeze, two round trips each | 1.0 |
+| Confirm and two reveals, with their commits | 1.2 |
+| Decode, and write the delta | 0.9 |
+| Pull the delta of 48 MB; the limit is 1.3 | 3.5 |
+| Rebuild, fsync, commit | 1.1 |
+
+The full-size history showed one more step in two of the three slow versions. Sixty slow sites finish within 8 s, so a node reached its limit of 24 added uploads
+just before the end, and its last checkpoint waited for that one.
+
+| Change | Setup | Before: median (range) | After |
+| --- | --- | --- | --- |
+| The last checkpoint replaces one in transit (0e2721b3) | Router, load 65 to 125, 9 versions; the limit of 24 lowered to 1 to force the case | 21.1 s (17.1 to 28.9) | 15.1 s (12.9 to 21.9) |
+| Up to 128 connections, and ranges that shrink to 48 KiB, alone | Router, load 65, 4 versions | 14.1 s (11.9 to 14.6) | 11.8 s (10.4 to 14.7) |
+| The same | Router, load 107, 3 versions | 16.6 s (16.1 to 20.6) | 17.8 s (15.9 to 22.6) |
+| A pull's connections stay open, alone | Router, load 50, 9 versions | 13.4 s (11.1 to 15.2) | 13.0 s (10.8 to 14.3) |
+| Both (2cea5973) | The same runs | 13.4 s | 10.4 s (9.8 to 14.9) |
+| Both | Router, load 107 to 144, 7 versions | 18.2 s (15.4 to 22.7) | 18.1 s (12.0 to 25.1) |
+| Both | Proxy, load 35 to 60, 12 versions | 13.0 s (10.8 to 17.3) | 10.8 s (9.6 to 16.6) |
+| No seed requests to distant nodes (e56c1a5d): that step only | Proxy, 30 of 120 sites dropped, tiny model, 7 versions | 0.41 s (0.33 to 0.46) | 0.19 s (0.09 to 0.29) |
+| All changes, in one region | Load 35 to 90, 9 versions | 3.8 s (2.8 to 12.0) | 3.6 s (2.7 to 10.2) |
+
+The seeds' gain is below the noise of a whole publication. More connections cost up to a fifth more coordinator CPU in these runs, which consist mostly of pulls,
+and gain nothing without a free core: a handshake takes about 5 ms in the pulling process.
+
+**Why replace, and not skip.** Skipping a checkpoint before the expected end needs two estimates, and leaves uploads uncommitted if the end is late. Replacing needs none.
+Only a checkpoint that no leader has received is abandoned, so no site has been told of it. Its replacement is never abandoned, and nothing is within `get_stall_seconds`
+of the deadline. Cancelling resets the pull's connections, so the replacement starts with new ones.
+
+**What failed.**
+
+- A virtual-time model with the proxy's congestion window predicted 2.5 s for a sum of 65 MB on 128 new connections. The router gave 3.7 to 4.9 s, against 4.1 to 4.9 s on 32.
+  The first tenth took about 1.7 s either way. With 200 and 256 connections it took 4.5 to 7.6 s.
+- I assumed that a pull reused the connections of the previous one. The pool closed all but two after a second.
+- With three sums at once on a machine at load 100, more connections alone took 18 to 25 s through the proxy, against 15 to 18 s. Its single thread is the likely limit.
+- The leader need not fetch sums earlier: each node already copies to the leader first, and adding them overlaps with the confirm phase.
+
+**Not built.** A peer could rebuild the last sum from the previous one and its mirrors, which would remove most of that transfer. The delta could be pulled while it is decoded
+(about 0.9 s), and the freeze could share the last checkpoint's commit (0.3 s). Freezing before the sum is on a majority would break P6.
+
+**Tests.** `test_distant_replicas_download_only_the_delta_in_ranges` takes its exact request count from `plan_ranges`. The mock node in `test_run_ingest.py` gained `is_peer_distant`.
+
 ## Load balancer
 
 **Problem.** A certificate names only its node's host, so two of three connections failed. Accepting any node would not have helped: the session, the staged
