@@ -229,7 +229,7 @@ class RevealRequest(Message, frozen=True):
     signed_waivers: tuple[bytes, ...] = ()
 
 
-class Report(Message, frozen=True, kw_only=True):
+class Report(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The heartbeat. Rates are in bytes a second; 0 means not measured."""
 
     run: Digest | None = None
