@@ -46,3 +46,28 @@ A longer stagger would lower the peak, but a slow site in one period's last job 
 Mirrors may use half of a node's disk budget, and were refused while three replicas shared 30 GB of free disk.
 
 At a load average of 200, the nodes' CPU probes were late, so their bandwidth budgets fell. They received 230 to 580 MB/s, where the deadline needs about 315, and the leader changed once without a fault.
+
+At a load of 60 to 90 the same happened, and the budgets fell to their floor of 42 MB/s for each node, which ignored the jobs. The last uploads on 20 Mbps links began 270 s after their plan.
+The floor is now twice the jobs' mean rate, 224 MB/s here. The four first rounds took 416, 448, 479 and 496 s before, and 386 to 406 s afterwards, at a similar load and with other commits in between.
+
+That run's profile also showed that a status computed every site's reduced share: 17 of the cores' 131 sampled seconds, under the simulator's one request a second. It is now reused for a tenth of a round.
+
+## The full-size runs
+
+| Run | End | Result |
+| --- | --- | --- |
+| 1 | Stopped in period 1 | The first openings took 540 s, and three attempts deferred. |
+| 2 | Stopped in period 1 | 47 GB of staged files, more than the machine could spare |
+| 3, 4 | Stopped in period 1 | They reached a limit of 32 GB of files. Run 4 had a load average of 200. |
+| 5 | Stopped in period 2, at 69 GB of memory | Period 1 excluded no live site, and took about 1,450 core-seconds. Its versions were not compared with the oracle. |
+| 6 | Stopped in its first minute | Restarted with the budget's new floor |
+| 7, at 79919a04 | Passed | Eight right versions, no live site cut off, no abort; 1,383 and 981 core-seconds |
+
+In run 7, two of the twelve staging directories were on tmpfs, and the killed replica's staged files were deleted. `docs/performance.md` has its table.
+The scenario has two periods, because a third did not fit the time. The fault therefore takes its level from the cold start's peak: it came at 60% of that, which was 66% of its own period's peak.
+A kill later in the slowest uploads, when only mirrors can save them, was not run at full size. Nor was a period without a fault, or one in which the sites hold recent versions of all four models.
+
+**The target of 800 core-seconds is missed by 23%.** Period 2 sent 192 GB to sites, where the estimate behind the target assumed 128 GB. At about 1.1 core-seconds for each GB, that is 70 of the 181 (calculated).
+The loss of a replica also took a third of the upload memory, so more uploads went to new pages of files. Period 2 was not profiled.
+
+The small scenario, with every change but the last two, cut off 1, 0 and 0 sites and deferred one attempt, at a load of about 120.
