@@ -70,4 +70,4 @@ A kill later in the slowest uploads, when only mirrors can save them, was not ru
 **The target of 800 core-seconds is missed by 23%.** Period 2 sent 192 GB to sites, where the estimate behind the target assumed 128 GB. At about 1.1 core-seconds for each GB, that is 70 of the 181 (calculated).
 The loss of a replica also took a third of the upload memory, so more uploads went to new pages of files. Period 2 was not profiled.
 
-The small scenario, with every change but the last two, cut off 1, 0 and 0 sites and deferred one attempt, at a load of about 120.
+The small scenario, with every change but the last two, cut off 1, 0 and 0 sites and deferred one attempt, at a load of about 120. With all of them, three runs cut off no site and aborted nothing.
