@@ -100,3 +100,16 @@ python -m tests.deterministic.added_time
 | Power loss | 11.5 | 9.3 | 11.6 | 8.3 |
 
 The goal is 20 s. With real processes (`python -m benchmarks.fault_matrix --match degraded`), a leader at 0.1 Mbps has added up to 28 s, because TLS handshakes fill such a link.
+
+## A slow node that repeats an old session
+
+Smaller heartbeats shifted two schedules, in which a throttled node then added 22.0 and 20.2 s. A site had moved to a healthy node and was killed there.
+The slow node linked again and repeated the site's old session, which so looked like the newest, and its late report of the move started a failover of 8.5 s for a dead site.
+
+| Change | Throttled leader, seed 0 | Throttled follower, seed 1 |
+| --- | --- | --- |
+| None | 22.0 s | 20.2 s |
+| A FIN ends the replacement on any link, not only on the newest | 18.8 s | 20.2 s |
+| It also starts no failover if its own link was suspended, as in a timely report | 18.8 s | 17.2 s |
+
+The test's seeds and limit are unchanged. Of seeds 0 to 27, a throttled leader still adds 26.1 s with seed 20. The cause of that is not established.

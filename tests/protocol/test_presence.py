@@ -291,3 +291,17 @@ def test_takeover_does_not_count_toward_the_age_of_the_attempt(age_seconds, expe
 
     assert presence.is_awaited(SITE, age_seconds + expected_seconds - 0.01)
     assert not presence.is_awaited(SITE, age_seconds + expected_seconds + 0.01)
+
+
+@pytest.mark.parametrize("is_new_link_suspended", [False, True])
+def test_repeated_old_session_does_not_hide_a_killed_site(is_new_link_suspended):
+    presence = create_presence(Phase.UPLOAD)
+    presence.disconnect_link("link", 0.5)
+    presence.connect_site("new link", SITE, 1.0)
+    presence.connect_site("slow link", SITE, 1.5)
+    if is_new_link_suspended:
+        presence.suspend_link("new link", 2.0)
+    presence.disconnect_site("new link", SITE, Departure.CLOSED, 2.0)
+    presence.disconnect_site("slow link", SITE, Departure.MOVED, 3.0)
+
+    assert_lease_expires_at(presence, 8.0)

@@ -184,8 +184,10 @@ class Presence:
                 self._start_lease(link, index, departure, silent_seconds, now)
             elif not was_ahead:
                 self._start_lease(link, index, Departure.MOVED, silent_seconds, now)
-        elif link == self._newest_link_by_site[index] and not (
-            is_ahead or departure is Departure.MOVED
+        # A slow node that links again repeats its old sessions, which then look like the newest.
+        elif departure is Departure.CLOSED or (
+            link == self._newest_link_by_site[index]
+            and not (is_ahead or departure is Departure.MOVED)
         ):
             suspended_at = self._suspended_at_by_link.get(link, _NEVER)
             self._ended_replacements[index] = _EndedReplacement(now, suspended_at, departure)
@@ -209,7 +211,9 @@ class Presence:
             silent_seconds = 0.0
             if replacement.departure in _SITE_ENDED_DEPARTURES:
                 absent_seconds = now - replacement.ended_at
-            link_suspended_at = replacement.suspended_at
+            # As in a timely report, the state of its node does not explain a killed process.
+            is_killed = replacement.departure is Departure.CLOSED
+            link_suspended_at = _NEVER if is_killed else replacement.suspended_at
             suspended_at = max(self._all_suspended_at, link_suspended_at)
         seconds = self._get_lease_seconds(departure, silent_seconds, now)
         # Half remains in any case, because the order of two nodes' reports may mislead.
