@@ -82,9 +82,10 @@ class ClusterControl:
         return list_history_blobs([item.manifest for item in manifests], replica_count)
 
     async def wait_for_recovery(self) -> None:
-        """Wait until every replica follows the leader and holds the versions published so far."""
+        """Wait until every replica votes and holds the versions published so far."""
         await self.wait_for_status(
-            "all replicas", lambda status: all(node.is_connected for node in status.nodes)
+            "all replicas",
+            lambda status: all(node.is_connected and not node.is_removed for node in status.nodes),
         )
         blobs = set(await self.list_version_blobs())
         for name, node in self.cluster.nodes.items():

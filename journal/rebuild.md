@@ -178,3 +178,20 @@ under other load. A restart includes starting Python, and ends when the replicas
 | Restart of all replicas (a rebuild) | 2.1 s | 2.0 to 2.4 s |
 | Restart of one replica while another is lost (a rebuild) | 2.1 s | 2.0 to 2.4 s |
 | From the end of a pause through one version, until the replica is a member again | 0.11 s | 0.09 to 0.11 s |
+
+## A second failure during a return
+
+`test_minority_fault_aborts_nothing[kill-3]` stalled twice on loaded machines. It kills the leader, restarts it after 0.5 s, and kills a follower
+one attempt later. A version was published meanwhile, so the first replica was removed. Under load its restart outlasted that attempt, and the
+second kill left one member of two. With a follower and no dropouts, the same schedule stalled at the first try, so the two faults overlapped.
+
+| Option | Result |
+| --- | --- |
+| Let the returned replica A and the verified member B rebuild without the member C | Unsafe. Later B's disk is rolled back, C returns and A is unreachable. B and C then see exactly what they see when A was lost for good and both restarted, where they must rebuild unaided. They would discard what A and B released, with one faulty disk. |
+| Remove a replica later | It shortens no outage of minutes, and breaks the rule that two replicas restart once a version has been published without the third. |
+| Count a replica as lost until it votes again | Chosen. |
+
+The simulator now holds a fault of one replica until enough returning replicas vote, and fails the run if one does not within 60 s. The test's schedule
+and assertions are unchanged, and the returned replica now always has to carry the quorum.
+
+Operators had the same gap: `secagg status` was healthy once a returning replica's workers were connected. It now warns until the ledger counts that replica.

@@ -187,3 +187,11 @@ def test_lost_node_gets_the_remedy_for_its_state(is_connected, expected_remedy):
     [problem] = diagnosis.list_node_problems([node], "a")
 
     assert expected_remedy in problem.remedy
+
+
+def test_connected_replica_without_a_vote_is_a_problem():
+    node = NodeStatus(name="b", is_replica=True, is_connected=True, site_count=0, is_removed=True)
+
+    [problem] = diagnosis.list_node_problems([node], "a")
+
+    assert (problem.nodes, "keep the other replicas running" in problem.remedy) == (("b",), True)

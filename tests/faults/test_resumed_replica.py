@@ -17,6 +17,10 @@ def test_resumed_follower_does_not_depose_the_leader(tmp_path):
             )
             await asyncio.sleep(1)  # The other follower drops its links too.
             await control.publish_until(2)
+            await control.wait_for_status(
+                "the removal",
+                lambda status: [node.name for node in status.nodes if node.is_removed] == [name],
+            )
         await control.wait_for_recovery()
         await control.publish_until(3)
         assert await control.get_leader_name() != name

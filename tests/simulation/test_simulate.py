@@ -129,6 +129,18 @@ def test_minority_fault_aborts_nothing(tmp_path, action, replicas):
     assert list_field(report, "survivor_count") == [17, 17, 17]
 
 
+def test_second_kill_waits_until_the_restarted_replica_votes(tmp_path):
+    """The next attempt opens before the restart is complete, and needs that replica's vote."""
+    faults = [
+        {"attempt": 1, "phase": "keys", "target": "follower", "duration_seconds": 0.01},
+        {"attempt": 2, "phase": "keys", "target": "leader"},
+    ]
+    faults = [fault | {"action": "kill"} for fault in faults]
+    report = simulate(tmp_path, format_scenario(2, 3, faults=faults))
+
+    assert list_field(report, "survivor_count") == [20, 20]
+
+
 @pytest.mark.parametrize(
     ("fault", "min_seconds"),
     [

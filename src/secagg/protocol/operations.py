@@ -222,6 +222,8 @@ class NodeStatus(Document, frozen=True, kw_only=True):
     is_connected: bool
     """Whether a worker of the node follows the leader."""
     site_count: int
+    is_removed: bool = False
+    """Whether the ledger does not count this replica, so that it cannot stand in for another."""
     degradation: str | None = None
     """Why the node counts as lost."""
     certificate_expires_at: float | None = None

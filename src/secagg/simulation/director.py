@@ -12,6 +12,7 @@ import msgspec
 
 from secagg.administration.provisioning.federation import Federation
 from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.failover import request_first
 from secagg.configuration import Genesis
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
@@ -81,6 +82,7 @@ class Director:
             self._tasks,
             self._record_event,
             self._find_leader,
+            self._wait_for_vote,
             self._set_lost_regions,
         )
         self._absences = Absences({})
@@ -293,6 +295,13 @@ class Director:
                     break
             await asyncio.sleep(0.05)
         return self._leader
+
+    async def _wait_for_vote(self, name: str) -> None:
+        [endpoint] = (item for item in self._client.directory.config.endpoints if item.name == name)
+        try:
+            await request_first([endpoint], self._client.confirm_vote, _RECOVERY_TIMEOUT_SECONDS)
+        except UnavailableError as error:
+            raise SecaggError(f"{name} did not vote again after its fault: {error}") from None
 
     async def _sample_usage(self) -> None:
         while True:

@@ -27,11 +27,15 @@ class FaultInjector:
         tasks: asyncio.TaskGroup,
         record_event: Callable[[events.Event], None],
         find_leader: Callable[[], Awaitable[str]],
+        wait_for_vote: Callable[[str], Awaitable[None]],
         set_lost_regions: Callable[[frozenset[str]], None],
     ) -> None:
         self._set_lost_regions = set_lost_regions
         self._scenario, self._cluster, self._tasks = scenario, cluster, tasks
         self._record_event, self._find_leader = record_event, find_leader
+        self._wait_for_vote = wait_for_vote
+        self._returning_names: set[str] = set()
+        """The replicas whose fault has ended, and that have not been seen to vote since."""
         self._lock = asyncio.Lock()
         self._active_targets: dict[int, tuple[str, ...]] = {}
         self._hung_processes: dict[int, list[psutil.Process]] = {}
@@ -78,6 +82,7 @@ class FaultInjector:
                     self._cluster.delete_snapshot(name, f"{job}-{versions.pop(0)}")
 
     async def inject_faults(self, indexes: list[int], progress: float, base_version: int) -> None:
+        await self._wait_for_returning_replicas(indexes)
         leader = await self._find_leader()
         async with self._lock:
             for index in indexes:
@@ -98,6 +103,21 @@ class FaultInjector:
                 await self._damage_disks(index, base_version)
                 if (seconds := self._scenario.faults[index].duration_seconds) is not None:
                     self._tasks.create_task(self._end_fault(index, seconds))
+
+    async def _wait_for_returning_replicas(self, indexes: list[int]) -> None:
+        """A replica counts as lost until it votes again, however long its restart takes.
+
+        Faults of single replicas wait for that only if they would otherwise end the majority.
+        """
+        faults = [self._scenario.faults[index] for index in indexes]
+        if any(fault.target not in ("leader", "follower") for fault in faults):
+            return
+        faulty_names = self._list_faulty_replicas()
+        spare_count = self._scenario.majority_size - 1 - len(faulty_names) - len(faults)
+        names = sorted(self._returning_names - faulty_names)
+        for name in names[spare_count:] if spare_count >= 0 else ():
+            await self._wait_for_vote(name)
+            self._returning_names.discard(name)
 
     def _list_faulty_replicas(self, *actions: str) -> set[str]:
         return {
@@ -203,6 +223,6 @@ class FaultInjector:
     async def _end_fault(self, index: int, duration_seconds: float) -> None:
         await asyncio.sleep(duration_seconds)
         async with self._lock:
-            del self._active_targets[index]
+            self._returning_names.update(self._active_targets.pop(index))
             self._record_event(events.FaultEnded(index))
             await self._apply_faults()

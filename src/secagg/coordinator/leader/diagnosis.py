@@ -361,6 +361,13 @@ def list_node_problems(nodes: Sequence[NodeStatus], leader: str) -> Iterator[Pro
                 _RESTART_REMEDY,
                 nodes=(node.name,),
             )
+        elif node.is_removed:
+            yield Problem(
+                ProblemCode.NODE_DOWN,
+                f"{node.name} has not caught up, so it cannot stand in for another replica",
+                "keep the other replicas running; if this lasts, check its disk and its log",
+                nodes=(node.name,),
+            )
     versions = {node.name: node.software_version for node in nodes if node.software_version}
     if len(set(versions.values())) > 1:
         yield Problem(

@@ -177,8 +177,9 @@ class Leadership:
 
     def _build_status(self, job: str) -> ClusterStatus:
         driver, now = self._get_driver(job), self._links.clock.get_time()
+        voter_names, aggregator_names = self._get_term().voter_names, self._aggregators.list_names()
         status = build_status(
-            driver.leader, self._hub, self._services.peers, self._aggregators.list_names(), now
+            driver.leader, self._hub, self._services.peers, voter_names, aggregator_names, now
         )
         problems = (
             *status.problems,

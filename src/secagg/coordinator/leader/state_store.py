@@ -56,6 +56,10 @@ class StateStore:
         self._broadcast_state = broadcast_state
         self._commit_lock = asyncio.Lock()
 
+    @property
+    def voter_names(self) -> tuple[str, ...]:
+        return self._writer.voters
+
     def replace_command_token(self) -> None:
         self.command_token = secrets.token_bytes(_COMMAND_TOKEN_BYTES)
 

@@ -1,6 +1,7 @@
 """The leader's report for `secagg status`."""
 
 from collections import defaultdict
+from collections.abc import Collection
 
 from secagg.coordinator.leader import diagnosis
 from secagg.coordinator.leader.links import LinkHub
@@ -40,7 +41,12 @@ def _list_trainer_version_problems(leader: Leader, indexes: list[int], now: floa
 
 
 def build_status(
-    leader: Leader, hub: LinkHub, peers: Peers, aggregator_names: set[str], now: float
+    leader: Leader,
+    hub: LinkHub,
+    peers: Peers,
+    voter_names: Collection[str],
+    aggregator_names: set[str],
+    now: float,
 ) -> ClusterStatus:
     state, attempt_status = leader.view.state, None
     if leader.collection is not None:
@@ -68,6 +74,7 @@ def build_status(
             name=name,
             is_replica=name in replica_names,
             is_connected=name in connected_names,
+            is_removed=name in replica_names and name not in voter_names,
             degradation=peers.degradations.get(name),
             certificate_expires_at=node_expiries.get(name),
             software_version=versions.get(name),

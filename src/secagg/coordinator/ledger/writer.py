@@ -63,6 +63,10 @@ class LedgerWriter:
     def members(self) -> tuple[str, ...]:
         return self._tail.entry.members
 
+    @property
+    def voters(self) -> tuple[str, ...]:
+        return self._tail.entry.voters
+
     async def complete_tail(self) -> None:
         """Replicate and release the tail, which the previous leader may have left unfinished.
 
