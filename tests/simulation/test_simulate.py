@@ -57,6 +57,11 @@ def test_unshaped_alliance(tmp_path):
     assert report["attempts"][0]["download_bytes_per_site"] > 4 * 500_000
     for attempt in report["attempts"]:
         assert 3 * 500_000 < attempt["upload_bytes"] < attempt["upload_bytes_per_site"]
+        timeline = attempt["timeline"]
+        assert timeline["phases"]["upload"]["site_count"] >= attempt["survivor_count"]
+        assert {"keys", "shares", "download", "training", "report"} <= timeline["phases"].keys()
+        assert {"PUT /v1/uploads/*", "answer keys"} <= timeline["requests"].keys()
+        assert timeline["site_fractions"]["uploading"] > 0
     assert report["idle_cores"] > 0
     assert min(list_field(report, "stored_bytes")) > 500_000
     from_sites, to_sites, into_replicas, out_of_replicas = (

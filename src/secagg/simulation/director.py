@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Mapping
@@ -142,6 +143,7 @@ class Director:
         """Every job starts paused, so that attempt 1 excludes the first TLS handshakes."""
         self._cluster.start_all_nodes()
         self._tasks.create_task(self._sample_usage())
+        self._tasks.create_task(self._sample_activities())
         timeout_seconds = _START_TIMEOUT_SECONDS + self._scenario.federation.sites / 20
         try:
             async with asyncio.timeout(timeout_seconds):
@@ -309,6 +311,13 @@ class Director:
             if names := self._cluster.list_exited_nodes():
                 raise SecaggError(f"replicas={names} exited although no fault stopped them")
             await asyncio.sleep(self._get_sample_interval())
+
+    async def _sample_activities(self) -> None:
+        """The intervals are random, so that no periodic work is always met or always missed."""
+        while True:
+            await asyncio.sleep(random.uniform(0.5, 1.5) * _MAX_SAMPLE_INTERVAL_SECONDS)
+            for event in await asyncio.to_thread(self._usage_monitor.sample_activities):
+                self._record_event(event)
 
     def _get_sample_interval(self) -> float:
         last_change_time = max(job.last_change_time for job in self._jobs.values())

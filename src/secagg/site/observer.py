@@ -3,10 +3,24 @@
 The site awaits the asynchronous hooks, so they can delay it at an exact protocol step.
 """
 
+from dataclasses import dataclass
 from pathlib import Path
 
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import NodeMessage, SiteMessage
+
+
+@dataclass
+class RequestTiming:
+    """Times are of `get_monotonic_time`."""
+
+    node_name: str
+    method: str
+    path: str
+    started_at: float
+    answered_at: float | None = None
+    """When the headers of a streamed response arrived."""
+    is_complete: bool = False
 
 
 class SiteObserver:
@@ -30,6 +44,9 @@ class SiteObserver:
 
     def on_transferred(self, *, downloaded_bytes: int = 0, uploaded_bytes: int = 0) -> None:
         """Payload bytes of any message or transfer."""
+
+    def on_request_ended(self, timing: RequestTiming) -> None:
+        """An HTTP request completed, failed or was cancelled."""
 
     def on_roster_stored(self, path: Path, digest: bytes) -> None:
         """The site wrote a verified roster. It never changes that file, but may replace it."""

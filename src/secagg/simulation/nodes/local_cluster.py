@@ -274,6 +274,11 @@ class LocalCluster:
             for line in path.read_text(errors="replace").splitlines()[-line_count:]
         )
 
+    def get_group_ids(self) -> dict[str, int]:
+        """Return the process group of each running node."""
+        with self._lock:
+            return {name: process.pid for name, process in self._processes.items()}
+
     def measure_usage(self) -> ResourceUsage:
         """Return the CPU time since the first start, killed nodes included, and the current RSS."""
         with self._lock:

@@ -7,7 +7,7 @@ Events of one site are in order. No event holds a key, a share or an update.
 import time
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -15,6 +15,8 @@ from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AttemptRecord
 from secagg.simulation.workload.scenario import FaultPhase
+
+Step = FaultPhase | Literal["training"]
 
 
 class Event(msgspec.Struct, frozen=True, tag=True, kw_only=True):
@@ -32,6 +34,34 @@ class RunStarted(Event, frozen=True):
 class PhaseStarted(Event, frozen=True):
     attempt: int
     phase: FaultPhase
+
+
+class StepStarted(Event, frozen=True):
+    """`site` received the first request of the phase `step`, or called its trainer."""
+
+    attempt: int
+    site: int
+    step: Step
+
+
+class StepFinished(Event, frozen=True):
+    """`site` sent its first answer in the phase `step`, or its trainer returned."""
+
+    attempt: int
+    site: int
+    step: Step
+
+
+class RequestEnded(Event, frozen=True):
+    """An HTTP request of `site`. In `route`, "*" replaces each number and digest of the path."""
+
+    site: int
+    node_name: str
+    route: str
+    seconds: float
+    body_seconds: float | None
+    """The time after the headers of a streamed response."""
+    is_complete: bool
 
 
 class SiteDropped(Event, frozen=True):
@@ -204,6 +234,19 @@ class UsageSampled(Event, frozen=True):
     bytes_to_sites: int
 
 
+class ActivitySampled(Event, frozen=True):
+    """The processes of one replica, or of sites if `replica` is None."""
+
+    replica: str | None
+    cpu_seconds_by_role: dict[str, float]
+    """Since the previous sample of the same processes."""
+    runnable_thread_count: int
+    disk_thread_count: int
+    """The threads in uninterruptible sleep."""
+    seconds: float = 1.0
+    """The time since the previous sample."""
+
+
 class SitesReady(Event, frozen=True):
     """Every site has connected, and training may start."""
 
@@ -220,7 +263,14 @@ class StorageMeasured(Event, frozen=True):
     sizes_by_attempt: dict[int, int]
 
 
-_SHARED_EVENT_TYPES = (FaultInjected, FaultEnded, UsageSampled, SitesReady, IdlePeriodEnded)
+_SHARED_EVENT_TYPES = (
+    FaultInjected,
+    FaultEnded,
+    UsageSampled,
+    ActivitySampled,
+    SitesReady,
+    IdlePeriodEnded,
+)
 """These describe the whole federation, so they are part of every job's history."""
 
 EventT = TypeVar("EventT", bound=Event)

@@ -8,10 +8,12 @@ from typing import Any, TypeVar
 import numpy as np
 
 from secagg.protocol.operations import AttemptRecord
+from secagg.protocol.settings import Settings
 from secagg.protocol.wire import unpack_indexes
 from secagg.simulation.records import history as events
 from secagg.simulation.records.history import History
-from secagg.simulation.records.usage_report import UsageReporter
+from secagg.simulation.records.timeline import TimelineReporter
+from secagg.simulation.records.usage_report import UsageReporter, get_peak_window_seconds
 from secagg.simulation.workload.population import Population
 from secagg.simulation.workload.scenario import FAULT_PHASES, Scenario
 
@@ -84,6 +86,9 @@ class _AttemptReporter:
                 self._read_times.setdefault(record.version, record.ended_at)
         self._read_times.pop(0, None)
         self.usage = UsageReporter(history)
+        round_seconds = scenario.timing.round_seconds or Settings().round_seconds
+        self._peak_seconds = get_peak_window_seconds(round_seconds)
+        self._timelines = TimelineReporter(scenario, history)
         self._end_times = {
             record.attempt: self._read_times.get(record.version or 0, record.ended_at)
             for record in history.list_records()
@@ -135,7 +140,15 @@ class _AttemptReporter:
             ),
             # The usage of several jobs cannot be separated; their report has it by period.
             **(self.usage.describe_attempt(record, start_time, end_time) if self._is_alone else {}),
+            **(
+                self.usage.describe_peaks(start_time, end_time, self._peak_seconds)
+                if self._is_alone
+                else {}
+            ),
             **self._describe_transfers(record.attempt, audit.survivors if audit else sample),
+            "timeline": self._timelines.describe_attempt(record, audit.survivors, end_time)
+            if audit
+            else None,
         }
 
     def _count_by_link(self, sites: Iterable[int]) -> list[int]:

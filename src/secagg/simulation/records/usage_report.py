@@ -76,6 +76,12 @@ class UsageReporter:
             fields[f"coordinator_peak_{name}_bytes"] = int(peak_bytes)
         for name in ("bytes_from_sites", "bytes_to_sites", "peer_bytes"):
             fields[name] = round(self._measure_increase(name, start_time, end_time))
+        return fields | self.describe_peaks(start_time, end_time, window_seconds)
+
+    def describe_peaks(
+        self, start_time: float, end_time: float, window_seconds: float
+    ) -> dict[str, float]:
+        fields = {}
         for name in ("from_sites", "to_sites"):
             rate = self.measure_peak_rate(f"bytes_{name}", start_time, end_time, window_seconds)
             fields[f"peak_mbps_{name}"] = 8e-6 * rate

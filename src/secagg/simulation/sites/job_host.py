@@ -166,10 +166,12 @@ class JobHost:
             _ = update.magnitudes  # Computed on first use, which must not be on the event loop.
             return update
 
+        self._probes[site].record_step(events.StepStarted, "training")
         update, _ = await asyncio.gather(
             asyncio.get_running_loop().run_in_executor(
                 self._resources.training_pool, create_update
             ),
             asyncio.sleep(self._population.get_train_seconds(site)),
         )
+        self._probes[site].record_step(events.StepFinished, "training")
         return self._probes[site].apply_bug(update)

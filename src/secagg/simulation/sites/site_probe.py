@@ -1,11 +1,12 @@
 """The observer of a simulated site: it records history, waits at faults and applies dropouts."""
 
 import asyncio
+import re
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Protocol
 
-from secagg.concurrency import wait_until_cancelled
+from secagg.concurrency import get_monotonic_time, wait_until_cancelled
 from secagg.protocol import messages
 from secagg.protocol.manifest import Manifest, Statement
 from secagg.protocol.sharing.reports import SumKind
@@ -16,10 +17,11 @@ from secagg.simulation.records.channel import Progress
 from secagg.simulation.sites.site_sockets import SiteSockets
 from secagg.simulation.workload.buggy_updates import BuggyUpdate
 from secagg.simulation.workload.scenario import Bug, Dropout, DropoutPhase, FaultPhase, Link
-from secagg.site.observer import SiteObserver
+from secagg.site.observer import RequestTiming, SiteObserver
 from secagg.transport.client import CHUNK_BYTES
 
 _PERMITS_PER_UPLOAD = 100
+_PATH_PARAMETER = re.compile(r"(?<=/)([0-9]+|[0-9a-f]{16,})(?=/|$)")
 _PHASE_BY_MESSAGE: dict[type, FaultPhase] = {
     messages.KeysRequest: "keys",
     messages.SharesRequest: "shares",
@@ -120,6 +122,7 @@ class SiteProbe(SiteObserver):
         self._upload_size = self._upload_offset = 0
         self._permitted_range = range(0)
         self._is_buggy = False
+        self._recorded_steps: set[tuple[type, events.Step]] = set()
         self._charged_attempt: int | None = None
         self._downloaded_bytes = self._uploaded_bytes = 0
 
@@ -136,6 +139,7 @@ class SiteProbe(SiteObserver):
         plan, phase = self._plan, _get_phase(message)
         if not (plan and phase and getattr(message, "run", plan.run) == plan.run):
             return
+        self.record_step(events.StepStarted, phase)
         if phase not in plan.started_phases:
             plan.started_phases.add(phase)
             self._host.record_event(events.PhaseStarted(plan.attempt, phase))
@@ -162,6 +166,7 @@ class SiteProbe(SiteObserver):
             return
         if phase := _get_phase(message):
             self._report_progress(phase, size=1, done=1)
+            self.record_step(events.StepFinished, phase)
         if isinstance(message, messages.Withdrawal):
             self._report_progress("upload", size=self._upload_offset, done=self._upload_offset)
         if isinstance(message, messages.RevealAnswer) and (statement := self._statement):
@@ -204,6 +209,27 @@ class SiteProbe(SiteObserver):
         self._uploaded_bytes += uploaded_bytes
         self._host.count_traffic(downloaded_bytes, uploaded_bytes)
 
+    def on_request_ended(self, timing: RequestTiming) -> None:
+        now = get_monotonic_time()
+        self._host.record_event(
+            events.RequestEnded(
+                self._site,
+                timing.node_name,
+                f"{timing.method} {_PATH_PARAMETER.sub('*', timing.path)}",
+                now - timing.started_at,
+                None if timing.answered_at is None else now - timing.answered_at,
+                timing.is_complete,
+            )
+        )
+
+    def record_step(
+        self, event_type: type[events.StepStarted | events.StepFinished], step: events.Step
+    ) -> None:
+        """Record the event once in the current run."""
+        if self._plan and (event_type, step) not in self._recorded_steps:
+            self._recorded_steps.add((event_type, step))
+            self._host.record_event(event_type(self._plan.attempt, self._site, step))
+
     def on_roster_stored(self, path: Path, digest: bytes) -> None:
         self._host.share_roster(path, digest)
 
@@ -239,6 +265,7 @@ class SiteProbe(SiteObserver):
         self._charged_attempt = plan.attempt
         if plan is not self._plan:
             self._plan, self._statement = plan, None
+            self._recorded_steps.clear()
             self._upload_state = messages.UploadState.PENDING
             self._upload_size = self._upload_offset = 0
             self._permitted_range = range(0)

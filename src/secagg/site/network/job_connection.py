@@ -22,6 +22,7 @@ from secagg.protocol.messages import (
     wrap_message,
 )
 from secagg.protocol.wire import encode
+from secagg.site.network.timed_client import TimedClient
 from secagg.site.observer import SiteObserver
 from secagg.site.rounds.guard import Guard
 from secagg.transport.client import NodeClient
@@ -74,7 +75,7 @@ class JobConnection:
     ) -> None:
         self.job = job
         self.observer = observer
-        self.client = create_job_client(connection.client, job)
+        self.client = TimedClient(create_job_client(connection.client, job), observer)
         self.changed = connection.changed
         self.status: Status | None = None
         """None until a node has described the job, and while the job is suspended."""

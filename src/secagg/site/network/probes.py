@@ -8,6 +8,7 @@ from typing import NamedTuple
 from secagg.concurrency import get_monotonic_time
 from secagg.protocol.messages import MAX_PROBE_BYTES, Endpoint
 from secagg.protocol.rounds.rates import SAMPLE_SECONDS
+from secagg.site.network.timed_client import TimedClient
 from secagg.transport.job_client import JobClient
 
 MIN_PROBE_BYTES = 16 * 1024
@@ -35,7 +36,10 @@ class ProbeResult(NamedTuple):
 
 
 async def send_upload_probe(
-    client: JobClient, endpoint: Endpoint, size: int, timeout_seconds: float = _TIMEOUT_SECONDS
+    client: JobClient | TimedClient,
+    endpoint: Endpoint,
+    size: int,
+    timeout_seconds: float = _TIMEOUT_SECONDS,
 ) -> None:
     await client.request(
         endpoint, "POST", "/v1/probe", body=bytes(size), timeout_seconds=timeout_seconds
@@ -43,7 +47,11 @@ async def send_upload_probe(
 
 
 async def send_download_probe(
-    client: JobClient, endpoint: Endpoint, version: int, size: int, timeout_seconds: float
+    client: JobClient | TimedClient,
+    endpoint: Endpoint,
+    version: int,
+    size: int,
+    timeout_seconds: float,
 ) -> None:
     """Fetch the start of a model. An HTTP range cannot be empty, so 0 fetches one byte."""
     await client.request(
