@@ -183,3 +183,9 @@ One run of each, with every version compared with the oracle. No live site was c
 The slow links set the round, so the small replicas are as fast as the large ones. They were 13 to 16% idle over the round without a fault, and dropped no packet.
 A leader failure at the start of a round, when they are busiest, was not tried. The run with the third variant on 2 cores was stopped before its
 comparison with the oracle, and had one election and one false verdict, which 572eaaa addresses.
+
+## Four jobs in three regions
+
+**The question that one machine cannot answer:** do three 8-core replicas in three regions, 80 ms apart, carry four full-size jobs when the leader's region is lost at the traffic peak?
+On one machine the replicas shared 125 GB of memory, one disk and a loopback device without a limit (`four-jobs.md`). They used 43 GB of memory and 36 to 48 GB of staged files, at peaks of 8 to 13 Gbps.
+A real replica here has 32 GiB of memory, less than 32 GiB of disk, and a tunnel that carried 290 to 600 MB/s. After the loss, two of them must move the 340 GB of a period, which is 285 MB/s each on average.

@@ -1,12 +1,15 @@
 """Runs one machine's part of a scenario, and exits after the last version.
 
 The machines communicate only through the federation. Each writes its history and its resource
-usage to the output directory, and report.py merges those. Their clocks must agree.
+usage to the output directory, and report.py merges those. Their clocks must agree. To lose a
+region, cut its replica off in the network, and pass the time to report.py.
 """
 
 import argparse
 import asyncio
 import contextlib
+import gzip
+import itertools
 import json
 import resource
 import shutil
@@ -15,6 +18,7 @@ import socket
 import subprocess
 import sys
 import time
+from collections import deque
 from pathlib import Path
 
 import msgspec
@@ -26,7 +30,7 @@ from secagg.administration.authority.record import read_authority_state
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.settings import apply_settings
-from secagg.concurrency import get_core_count
+from secagg.concurrency import get_core_count, wait_for_event
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.kernel import get_backend_name
 from secagg.protocol.operations import ChangeSettings
@@ -34,6 +38,7 @@ from secagg.simulation.audit import audit_versions
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.nodes.resource_usage import ResourceUsage, measure_groups
+from secagg.simulation.provisioning import provision_job
 from secagg.simulation.records import history as events
 from secagg.simulation.records.channel import Channel, EndAttempt, StartSites, StopSites
 from secagg.simulation.workload.population import Population
@@ -41,56 +46,85 @@ from secagg.simulation.workload.scenario import read_scenario
 from secagg.simulation.workload.synthetic_updates import SyntheticSource
 from secagg.storage.blobs import BlobStore
 
-SAMPLE_SECONDS = 0.2
+SAMPLE_SECONDS = 0.5
 POLL_SECONDS = 4.0
-"""Each status costs the leader about 10 ms with 2,400 sites."""
+"""Each status costs the leader about 10 ms with 2,400 sites, so site machines read only heads."""
+PROGRESS_SECONDS = 10.0
 LOG_POLL_SECONDS = 0.05
 SITE_EXIT_DELAY_SECONDS = 2.0
 NODE_EXIT_DELAY_SECONDS = 3 * POLL_SECONDS
 RESTART_DELAY_SECONDS = 120.0
+JOB_CREATION_TIMEOUT_SECONDS = 120.0
+CONNECTED_FRACTION = 0.99
+"""Of the sites, before training starts. Links that reset keep a few of them reconnecting."""
+PROCESSES_PER_CORE = 2
 
 
 class Machine:
     def __init__(self, options, groups):
         self.options, self.groups, self.directory = options, groups, groups.temporary_directory
         self.scenario, self.history = read_scenario(options.scenario), events.History()
-        self.samples = []
+        self.samples, self.stop_requested = [], asyncio.Event()
         excluded = [] if options.sites else ["--exclude=federation/sites"]
         subprocess.run(["tar", "-xf", options.archive, "-C", self.directory, *excluded], check=True)
         self.federation = FederationDirectory(self.directory / "federation")
         self.client = ClusterClient(self.federation.path, timeout_seconds=5.0)
+        self.job_scenarios = {job.selected_job: job for job in self.scenario.list_job_scenarios()}
+        self.job_clients = {}
 
     async def iterate_statuses(self):
+        """Yield the status of the default job until it has ended."""
         while True:
             with contextlib.suppress(UnavailableError):
                 status = await self.client.get_status()
                 yield status
-                last_attempt = status.last_attempt.attempt if status.last_attempt else 0
-                if (
-                    status.head_version >= self.scenario.versions
-                    or last_attempt >= self.scenario.attempt_limit
-                ):
+                if status.head_version >= self.scenario.versions:
                     return
             await asyncio.sleep(POLL_SECONDS)
 
+    async def iterate_heads(self):
+        """Yield each job and its newest manifest, until all have the last version or SIGTERM."""
+        pending_jobs = deque(self.job_clients)
+        while pending_jobs:
+            await wait_for_event(self.stop_requested, POLL_SECONDS / len(self.job_clients))
+            if self.stop_requested.is_set():
+                return
+            job, version = pending_jobs.popleft(), 0
+            with contextlib.suppress(SecaggError):  # The job may not exist yet.
+                manifest = (await self.job_clients[job].get_head()).manifest
+                version = manifest.version
+                yield job, manifest
+            if version < self.scenario.versions:
+                pending_jobs.append(job)
+
+    def take_sample(self, measure_usage):
+        usage, times = measure_usage(), psutil.cpu_times()
+        interface = psutil.net_io_counters(pernic=True)[self.options.device]
+        disk = psutil.disk_io_counters()
+        return {
+            "time": time.time(),
+            "cpu_seconds": usage.cpu_seconds,
+            "rss_bytes": usage.rss_bytes,
+            "anonymous_bytes": usage.anonymous_bytes,
+            "busy_seconds": times.user + times.nice + times.system + times.irq + times.softirq,
+            "iowait_seconds": times.iowait,
+            "steal_seconds": times.steal,
+            "available_bytes": psutil.virtual_memory().available,
+            "disk_bytes": shutil.disk_usage(self.directory).used,
+            "written_bytes": disk.write_bytes if disk else 0,
+            "received_bytes": interface.bytes_recv,
+            "sent_bytes": interface.bytes_sent,
+            "dropped_packets": interface.dropin + interface.dropout,
+        }
+
     async def sample_usage(self, measure_usage):
+        printed_sample = None
         while True:
-            usage, times = await asyncio.to_thread(measure_usage), psutil.cpu_times()
-            busy_seconds = times.user + times.system + times.irq + times.softirq
-            used_bytes = shutil.disk_usage(self.directory).used
-            interface = psutil.net_io_counters(pernic=True)[self.options.device]
-            self.samples.append(
-                (
-                    time.time(),
-                    usage.cpu_seconds,
-                    usage.rss_bytes,
-                    busy_seconds,
-                    used_bytes,
-                    usage.anonymous_bytes,
-                    interface.bytes_recv,
-                    interface.bytes_sent,
-                )
-            )
+            self.samples.append(sample := await asyncio.to_thread(self.take_sample, measure_usage))
+            printed_sample = printed_sample or sample
+            if sample["time"] >= printed_sample["time"] + PROGRESS_SECONDS:
+                print(time.strftime("%T"), describe_interval(printed_sample, sample))
+                printed_sample = sample
             await asyncio.sleep(SAMPLE_SECONDS)
 
     async def run_nodes(self):
@@ -106,14 +140,19 @@ class Machine:
             if self.options.kill_in_reveal:
                 tasks.append(asyncio.create_task(self.kill_during_reveal(cluster)))
             if self.options.control:
-                await self.control_training()
-            else:
-                async for _ in self.iterate_statuses():
-                    pass
+                await self.start_training()
+            if self.options.audit:
+                tasks.append(asyncio.create_task(self.print_progress()))
+            async for _ in self.iterate_heads():
+                pass
+            if self.options.audit:
+                await self.record_outcomes()
             await asyncio.sleep(NODE_EXIT_DELAY_SECONDS)
             for task in tasks:
                 task.cancel()
-        self.history.append_event(events.StorageMeasured(cluster.measure_stored_bytes()))
+        for job in self.job_scenarios:
+            sizes = cluster.measure_stored_bytes(job)
+            self.history.append_event(events.StorageMeasured(sizes, job=job))
 
     async def kill_during_upload(self, cluster):
         """Kill this node if it is the target once that fraction of the sample is committed."""
@@ -148,30 +187,69 @@ class Machine:
         await asyncio.sleep(POLL_SECONDS)
         await asyncio.to_thread(cluster.start_nodes, name)
 
-    async def control_training(self):
-        """Resume training once all nodes and sites are connected, and record its outcome."""
-        scenario, printed_at = self.scenario, 0.0
+    async def start_training(self):
+        """Create the further jobs, and resume all once every node and stable site is connected."""
+        await self.wait_for_cluster(site_count=0)
+        async with ClusterClient(
+            self.federation.path, timeout_seconds=JOB_CREATION_TIMEOUT_SECONDS
+        ) as client:
+            for scenario in self.scenario.list_job_scenarios()[1:]:
+                await provision_job(client, self.federation, scenario)
+            await self.wait_for_cluster(self.scenario.federation.sites * CONNECTED_FRACTION)
+            await asyncio.sleep(POLL_SECONDS)  # The sites move to the announced aggregators.
+            self.history.append_event(events.SitesReady())
+            for job, scenario in self.job_scenarios.items():
+                job_client = client.select_job(job)
+                values = {"max_versions": scenario.versions, **scenario.merge_settings()}
+                settings = (await job_client.get_status()).settings
+                settings = apply_settings(settings, values | {"paused": False})
+                await job_client.send_command(ChangeSettings(settings))
+
+    async def wait_for_cluster(self, site_count):
         async for status in self.iterate_statuses():
             node_count = sum(node.is_connected for node in status.nodes)
-            if time.time() > printed_at + 10:
-                printed_at = time.time()
-                progress = status.attempt and (status.attempt.phase, status.attempt.site_counts)
-                print(time.strftime("%T"), node_count, status.connected_site_count, progress)
-            if (
-                status.settings.paused
-                and node_count >= self.options.control
-                and status.connected_site_count >= scenario.federation.sites
-            ):
-                await asyncio.sleep(3)  # The sites move to the aggregators that were announced.
-                values = {"max_versions": scenario.versions, "paused": False}
-                settings = apply_settings(status.settings, scenario.merge_settings() | values)
-                await self.client.send_command(ChangeSettings(settings))
-        for record in await self.client.list_attempts():
-            self.history.append_event(events.AttemptEnded(record))
-        chain = await self.client.list_manifests()
-        self.history.append_event(events.ChainListed(tuple(item.digest for item in chain)))
-        for item in chain:
-            self.history.append_event(events.ManifestSeen(item.digest, item.manifest))
+            print(time.strftime("%T"), f"nodes={node_count} sites={status.connected_site_count}")
+            if node_count >= self.options.control and status.connected_site_count >= site_count:
+                return
+
+    async def print_progress(self):
+        for job in itertools.cycle(self.job_clients):
+            await asyncio.sleep(PROGRESS_SECONDS)
+            with contextlib.suppress(SecaggError):
+                status = await self.job_clients[job].get_status()
+                attempt = status.attempt
+                print(
+                    time.strftime("%T"),
+                    f"job={job} version={status.head_version} leader={status.leader}",
+                    f"sites={status.connected_site_count}",
+                    (attempt.attempt, attempt.phase, attempt.site_counts)
+                    if attempt
+                    else status.waiting_reason,
+                )
+
+    async def record_outcomes(self):
+        """A replica that is cut off from the leader records nothing, and so audits nothing."""
+        with contextlib.suppress(UnavailableError):
+            for job, client in self.job_clients.items():
+                await client.get_status()
+                records, chain = await client.list_attempts(), await client.list_manifests()
+                for record in records:
+                    self.history.append_event(events.AttemptEnded(record, job=job))
+                digests = tuple(item.digest for item in chain)
+                self.history.append_event(events.ChainListed(digests, job=job))
+                for item in chain:
+                    event = events.ManifestSeen(item.digest, item.manifest, job=job)
+                    self.history.append_event(event)
+
+    async def audit_jobs(self):
+        """Compare each version on this machine's disk with the oracle."""
+        nodes = list(map(self.federation.get_node_directory, self.options.nodes))
+        for job, scenario in self.job_scenarios.items():
+            history = self.history.select_job(job)
+            recorded_count = len(history.events)
+            await audit_versions(history, scenario, nodes, self.groups)
+            for event in history.events[recorded_count:]:
+                self.history.append_event(msgspec.structs.replace(event, job=job))
 
     async def run_sites(self):
         sites = range(self.scenario.federation.sites)
@@ -180,21 +258,25 @@ class Machine:
             sites = [site for site in sites if link_indexes[site] == self.options.link]
         machine_index, machine_count = self.options.sites
         sites = sites[machine_index::machine_count]
+        # Only the dropout `before_reveal` depends on a job's own parameters.
         policy = read_authority_state(self.federation.authority_path).policy
-        parameters = {policy.job: policy.parameters}
-        process_count, channels, process_ids = min(get_core_count(), len(sites)), [], set()
-        socket_limits = [(self.options.max_segment_bytes, 0)] * process_count
+        parameters = dict.fromkeys(self.job_scenarios, policy.parameters)
+        process_count = min(PROCESSES_PER_CORE * get_core_count(), len(sites))
+        channels, process_ids = [], set()
+        limits = dict.fromkeys(sites, (self.options.max_segment_bytes, 0, None))
         if self.options.shape:
             links = [self.scenario.links[link_indexes[site]] for site in sites]
             shape_links(self.options.device, links)
-            process_count = len(sites)
-            socket_limits = [
-                (get_segment_bytes(link), get_first_port(index)) for index, link in enumerate(links)
-            ]
-        await anext(self.iterate_statuses())
+            limits = {
+                site: (get_segment_bytes(link), get_first_port(index), link.reset_seconds)
+                for index, (site, link) in enumerate(zip(sites, links, strict=True))
+            }
+        async for job, _ in self.iterate_heads():
+            if job == list(self.job_scenarios)[-1]:
+                break
         for index in range(process_count):
-            channel, process_id = await self.start_site_process(*socket_limits[index])
             indexes = tuple(sites[index::process_count])
+            channel, process_id = await self.start_site_process({i: limits[i] for i in indexes})
             channel.send_message(
                 StartSites(self.scenario, str(self.directory), indexes, parameters, (), True)
             )
@@ -209,19 +291,19 @@ class Machine:
 
         sampler = asyncio.create_task(self.sample_usage(measure_usage))
         readers = asyncio.gather(*map(self.record_events, channels))
-        async for status in self.iterate_statuses():
-            for channel in channels if status.last_attempt else ():
-                channel.send_message(EndAttempt(status.last_attempt.attempt))
+        async for job, manifest in self.iterate_heads():
+            for channel in channels if manifest.evidence else ():
+                channel.send_message(EndAttempt(manifest.evidence.attempt, job))
         await asyncio.sleep(SITE_EXIT_DELAY_SECONDS)
         sampler.cancel()
         for channel in channels:
             channel.send_message(StopSites())
         await readers
 
-    async def start_site_process(self, segment_bytes, first_port):
+    async def start_site_process(self, limits_by_site):
         own_end, child_end = socket.socketpair()
         with child_end:
-            arguments = map(str, (child_end.fileno(), segment_bytes, first_port))
+            arguments = (str(child_end.fileno()), json.dumps(limits_by_site))
             process = self.groups.start_process(
                 [sys.executable, Path(__file__).with_name("site_process.py"), *arguments],
                 self.directory / "sites.log",
@@ -236,14 +318,14 @@ class Machine:
                 self.history.append_event(message)
 
     async def run_role(self):
-        """SIGTERM ends the run early, with its output."""
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+        """SIGTERM ends the run early, with the audit of the versions that exist."""
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self.stop_requested.set)
         try:
             async with self.client, asyncio.timeout(self.options.timeout):
+                self.job_clients = {job: self.client.select_job(job) for job in self.job_scenarios}
                 await (self.run_sites() if self.options.sites else self.run_nodes())
-            if self.options.control:
-                nodes = list(map(self.federation.get_node_directory, self.options.nodes))
-                await audit_versions(self.history, self.scenario, nodes, self.groups)
+            if self.options.audit:
+                await self.audit_jobs()
         except (SecaggError, TimeoutError) as error:
             self.history.append_event(events.RunFailed(f"{socket.gethostname()}: {error!r}"))
             raise
@@ -252,17 +334,31 @@ class Machine:
 
     def write_output(self, output_directory):
         output_directory.mkdir(parents=True, exist_ok=True)
-        for path in (*self.directory.glob("*.log"), *self.federation.path.glob("*.log")):
-            shutil.copy(path, output_directory)
-        history = msgspec.json.Encoder().encode_lines(self.history.events)
-        (output_directory / "history.jsonl").write_bytes(history)
         usage = {
             "nodes": self.options.nodes,
+            "link": self.options.link,
             "core_count": get_core_count(),
             "kernel": get_backend_name(),
-            "samples": [[round(value, 3) for value in sample] for sample in self.samples],
+            "samples": self.samples,
         }
-        (output_directory / "usage.json").write_text(json.dumps(usage))
+        log_paths = (*self.directory.glob("*.log"), *self.federation.path.glob("*.log"))
+        files = {path.name: path.read_bytes() for path in log_paths} | {
+            "history.jsonl": msgspec.json.Encoder().encode_lines(self.history.events),
+            "usage.json": json.dumps(usage).encode(),
+        }
+        for name, data in files.items():
+            (output_directory / f"{name}.gz").write_bytes(gzip.compress(data, compresslevel=6))
+
+
+def describe_interval(first, last):
+    rates = {name: (last[name] - first[name]) / (last["time"] - first["time"]) for name in first}
+    return (
+        f"cores={rates['cpu_seconds']:.1f} busy={rates['busy_seconds']:.1f} "
+        f"steal={rates['steal_seconds']:.1f} iowait={rates['iowait_seconds']:.1f} "
+        f"MB/s in={rates['received_bytes'] / 1e6:.0f} out={rates['sent_bytes'] / 1e6:.0f} "
+        f"write={rates['written_bytes'] / 1e6:.0f} drops/s={rates['dropped_packets']:.0f} "
+        f"GB rss={last['rss_bytes'] / 1e9:.1f} disk={last['disk_bytes'] / 1e9:.1f}"
+    )
 
 
 def main():
@@ -277,14 +373,19 @@ def main():
         "--control",
         type=int,
         metavar="EXPECTED_NODES",
-        help="on one replica: start training, and check each version against the oracle",
+        help="on one replica: create the further jobs, and start training",
+    )
+    parser.add_argument(
+        "--audit",
+        action="store_true",
+        help="on one or more replicas: print the progress, and check each version",
     )
     parser.add_argument("--kill-in-attempt", type=int, help="kill this machine's node mid-upload")
     parser.add_argument("--kill-progress", type=float, default=0.5, metavar="COMMITTED_FRACTION")
     parser.add_argument("--kill-only-leader", action="store_true", help="and restart it in 120 s")
     parser.add_argument("--kill-in-reveal", type=int, metavar="ATTEMPT", help="kill its leader")
     parser.add_argument("--device", default="eth0", help="the interface to the other machines")
-    parser.add_argument("--shape", action="store_true", help="one process and link for each site")
+    parser.add_argument("--shape", action="store_true", help="limit and reset each site's link")
     parser.add_argument("--link", type=int, help="run only sites of this entry of `links`")
     parser.add_argument("--max-segment-bytes", type=int, default=0, help="the sites' TCP_MAXSEG")
     parser.add_argument("--timeout", type=float, default=3600, metavar="SECONDS")
