@@ -152,6 +152,7 @@ def test_one_jobs_versions_are_discarded_only_on_request(create_deployment, tmp_
     run_command("backup", path, tmp_path / "late")
 
     stop_cluster(deployment)
+    shutil.copytree(tmp_path / "late", tmp_path / "whole")
     shutil.rmtree(tmp_path / "late/jobs" / JOB)
     shutil.rmtree(node.get_job_directory(JOB))
     assert "--version second=none" in read_refusal("restore", tmp_path / "late", "--dry-run")
@@ -159,6 +160,11 @@ def test_one_jobs_versions_are_discarded_only_on_request(create_deployment, tmp_
     run_command("restore", tmp_path / "late", node.path, "--yes", "--version", "second=none")
     cluster.start_all_nodes()
     assert list_head_versions(deployment) == {DEFAULT_JOB: 1}
+    refusal = read_refusal("backup", path, tmp_path / "whole")
+    assert "job='second', which the cluster has discarded" in refusal
+    assert "back up to a new directory" in refusal
+    assert "of job second" in run_command("restore", tmp_path / "whole", "--dry-run").stdout
+    run_command("backup", path, tmp_path / "new")
     assert "choose another name" in create_job(deployment, expected_exit_code=1).stderr
     create_job(deployment, "third")
     assert list_head_versions(deployment) == {DEFAULT_JOB: 1, "third": 0}

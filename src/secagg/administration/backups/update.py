@@ -47,6 +47,7 @@ from secagg.storage.history import (
 from secagg.storage.ledger.chain import knows_recoveries
 from secagg.storage.ledger.entry import Entry, EntryHeader
 from secagg.storage.parity import correct_blob, get_parity_path, write_parity
+from secagg.transport.errors import RequestError
 
 
 @dataclass(frozen=True)
@@ -173,9 +174,28 @@ class _BackupRun:
         return run
 
     async def _fetch_head(self, stored_entry: Entry | None) -> EncodedManifest:
-        head = await self._client.get_head(self._read_pinned_manifests())
+        try:
+            head = await self._client.get_head(self._read_pinned_manifests())
+        except RequestError:
+            await self._require_stored_job()
+            raise
         await self._require_stored_head(head, stored_entry)
         return head
+
+    async def _require_stored_job(self) -> None:
+        """Refuse to continue a backup with a job that the cluster has lost.
+
+        The next index would not name that job, whose last copy could then no longer be restored.
+        """
+        if not self._previous or (job := self._backup.job) == DEFAULT_JOB:
+            return
+        entry = await self._client.select_job(DEFAULT_JOB).get_released_entry(0, None)
+        if job not in wire.decode(entry.state, ClusterState).job_names:
+            raise ConfigurationError(
+                f"{self._backup.path} holds versions 0 to {self._previous.head_version} of "
+                f"job={job!r}, which the cluster has discarded. Keep this backup, because it can "
+                "restore that job, and back up to a new directory"
+            )
 
     async def _copy_job(
         self,
