@@ -3,7 +3,7 @@
 import asyncio
 
 from secagg.cluster import peers
-from secagg.cluster.peer_messages import Report
+from secagg.cluster.peer_messages import Report, ReportRequest
 from secagg.identity.tls import create_peer_client_context, create_peer_server_context
 from tests.support.replica_group import create_replicas
 
@@ -22,7 +22,9 @@ def test_slow_handshake_delays_only_the_first_polls(tmp_path, monkeypatch):
         context = create_peer_server_context(peer)
         async with peers.serve_peers(peer.config, context, create_report):
             failed_count = 0
-            while failed_count < 20 and not await client.fetch_reports(["replica-1"]):
+            while failed_count < 20 and not await client.request_all(
+                ["replica-1"], ReportRequest(), Report, peers.REPORT_TIMEOUT_SECONDS
+            ):
                 failed_count += 1
             await client.close()
         return failed_count

@@ -12,8 +12,6 @@ from aiohttp import web
 from secagg.cluster.peer_messages import (
     AnyRequest,
     EntriesRequest,
-    Report,
-    ReportRequest,
     Request,
     SummaryRequest,
 )
@@ -130,12 +128,6 @@ class PeerClient:
         if requests:
             await asyncio.wait(requests, timeout=timeout_seconds)
         return dict(replies)
-
-    async def fetch_reports(
-        self, names: Collection[str], timeout_seconds: float = REPORT_TIMEOUT_SECONDS
-    ) -> dict[str, Report]:
-        reports = await self.request_all(names, ReportRequest(), Report, timeout_seconds)
-        return {name: report for name, report in reports.items() if report.name == name}
 
     async def fetch_summaries(
         self, names: Collection[str], timeout_seconds: float = SUMMARY_TIMEOUT_SECONDS

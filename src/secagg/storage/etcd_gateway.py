@@ -44,10 +44,6 @@ class MemberStatus(msgspec.Struct, frozen=True, rename="camel"):
     version: str = ""
     leader: int = 0
     raft_term: int = 0
-    raft_applied_index: int = 0
-    is_learner: bool = False
-    db_size: int = 0
-    db_size_in_use: int = 0
     errors: tuple[str, ...] = ()
     header: dict[str, int] = {}
 

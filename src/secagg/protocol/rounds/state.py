@@ -381,9 +381,6 @@ class ClusterState(FederationState, frozen=True, kw_only=True):
         return self.attempt.settings if self.attempt else self.settings
 
 
-STATE_KEY = "secagg/state"
-
-
 def get_version_key(version: int, job: str = DEFAULT_JOB) -> str:
     return get_job_key(job, f"secagg/versions/{version:012d}")
 

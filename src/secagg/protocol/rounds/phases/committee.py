@@ -21,10 +21,7 @@ class CommitteePlanner(PhasePlanner):
         self, view: StateView, answer_count: int, now: float
     ) -> Proposal | None:
         collection, run = self.collection, self.collection.view
-        if self._has_awaited_site(now):
-            self._reset_stall()
-            return None
-        if not self._has_stalled(now):
+        if not self._has_stopped_waiting(now):
             return None
         cause = (
             f"{answer_count} committee members answered, expected "

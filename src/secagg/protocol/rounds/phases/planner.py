@@ -94,6 +94,10 @@ class PhasePlanner:
         """For a phase before the uploads whose sites are too few: whether to stop waiting."""
         if now >= self.collection.view.attempt.upload_deadline:
             return True
+        return self._has_stopped_waiting(now)
+
+    def _has_stopped_waiting(self, now: float) -> bool:
+        """Whether no site has been awaited for a whole liveness timeout."""
         if self._has_awaited_site(now):
             self._reset_stall()
             return False

@@ -44,10 +44,7 @@ class RevealPlanner(CommitteePlanner):
         )
 
     def _abort_for_bad_shares(self, view: StateView, now: float) -> Proposal | None:
-        if self._has_awaited_site(now):
-            self._reset_stall()
-            return None
-        if not self._has_stalled(now):
+        if not self._has_stopped_waiting(now):
             return None
         cause = (
             f"{len(self.collection.answers)} committee members answered, but for some site fewer "
