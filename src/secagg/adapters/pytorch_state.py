@@ -120,6 +120,13 @@ def _count_values(
 
 
 class ExcludedState:
+    """Saves and restores the entries of a PyTorch module that a site does not share.
+
+    The adapter calls `begin_call` before each `fit`, and `save_result` after it has returned. The
+    state file therefore holds the entries of the last successful call, from which a restarted
+    process continues.
+    """
+
     def __init__(self, module: torch.nn.Module, exclude: Sequence[str]) -> None:
         self._module, self._exclude = module, exclude
         self._file = StateFile(PYTORCH_STATE_NAME)

@@ -63,7 +63,11 @@ def encode_timeout_now(member_id: int, term: int) -> bytes:
 
 
 class ElectingGateway(EtcdGateway):
-    """The local member's gateway. A request of `call_with_resend` replaces a lost leader."""
+    """A client of the local etcd member that also replaces a lost etcd leader.
+
+    Use it like `EtcdGateway`. If a request of `call_with_resend` is late and no member has a
+    leader, it makes a member campaign.
+    """
 
     def __init__(self, config: NodeConfig, ssl_context: ssl.SSLContext) -> None:
         super().__init__(get_local_gateway_url(config), ssl_context)

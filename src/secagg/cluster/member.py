@@ -40,6 +40,13 @@ _RECORD_POLL_SECONDS = 1.0
 
 
 class ReplicaMember:
+    """Keeps one replica in the newest generation, which is one etcd cluster on the ledger.
+
+    The supervisor of a replicated cluster calls `run_forever`. This object answers the other
+    supervisors, and decides when to join a generation or to rebuild. `Participant`,
+    `RebuildCoordinator` and `ReplicaRuntime` execute those decisions.
+    """
+
     def __init__(self, directory: NodeDirectory, status: StatusWriter, children: ChildGroup):
         config = directory.config
         self._config = config

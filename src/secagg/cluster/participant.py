@@ -39,6 +39,12 @@ _JOIN_TIMEOUT_SECONDS = 10.0
 
 
 class Participant:
+    """One replica's side of a rebuild, and of a join to a running majority.
+
+    A rebuild's coordinator calls `create_offer`, `confirm_start` and `launch_generation` in this
+    order on each replica. The offer stops the replica, so the ledger that it describes cannot grow.
+    """
+
     def __init__(
         self,
         config: NodeConfig,

@@ -40,6 +40,12 @@ ReplyT = TypeVar("ReplyT")
 
 
 class RebuildCoordinator:
+    """Leads one rebuild at a time, from the participants' offers to the launch of etcd.
+
+    `attempt_rebuild` selects the entry from which the new generation continues by the rules of
+    `rebuild_rules.py`. It may fail at any step, and the caller then tries again.
+    """
+
     def __init__(
         self,
         config: NodeConfig,

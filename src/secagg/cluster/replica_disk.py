@@ -42,7 +42,11 @@ def summarize_ledger(ledger: LedgerDirectory, headers: Collection[EntryHeader]) 
 
 
 class ReplicaDisk:
-    """The ledger and the rejected recoveries. It writes entries only while no core can."""
+    """The supervisor's access to the replica's ledger and to its list of rejected recoveries.
+
+    A rebuild or a join reads a summary of the disk, and then writes the entries that it lacks. The
+    supervisor writes entries only while no core process can.
+    """
 
     def __init__(self, directory: NodeDirectory) -> None:
         self.ledger = open_node_ledger(directory)

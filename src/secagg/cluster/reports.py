@@ -22,7 +22,11 @@ _STEADY_POLL_FACTOR = 16
 
 
 class ReportExchange:
-    """Its public flags are the fields of `Report`. Other parts of the supervisor set them."""
+    """Polls the other supervisors for their `Report`, and creates this replica's.
+
+    Its public flags are the fields of `Report`, and other parts of the supervisor set them. Queries
+    such as `has_running_majority` use the replies of the last `collect_reports`.
+    """
 
     def __init__(
         self,

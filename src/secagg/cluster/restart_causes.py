@@ -72,7 +72,11 @@ def find_resignation_cause(
 
 
 class RestartCauses:
-    """Lasts for the supervisor's lifetime, so that its timeouts can grow between runs of etcd."""
+    """Watches a running etcd member, until `wait_for_any` finds a reason to stop it.
+
+    One object lasts for the supervisor's lifetime, so that its timeouts can grow between runs of
+    etcd.
+    """
 
     def __init__(
         self, directory: NodeDirectory, gateway: EtcdGateway, exchange: ReportExchange, path: Path

@@ -68,6 +68,12 @@ class Launch:
 
 
 class ReplicaRuntime:
+    """Starts and stops a replica's etcd member, core and workers.
+
+    `enter_generation` and `leave_generation` select what runs, and need `run_forever` to be
+    running. Outside a generation, the children can only serve reads.
+    """
+
     def __init__(
         self,
         directory: NodeDirectory,

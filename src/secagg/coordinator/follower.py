@@ -33,7 +33,11 @@ def _may_be_pruned(state: ClusterState, newest: ClusterState | None) -> bool:
 
 
 class Follower:
-    """Each job loads its own views, so a blob that one job lacks delays no other."""
+    """Gives one process the newest released state of one job, and sends events to the leader.
+
+    `run` loads the blobs that each new state names, and then replaces `view`. Each job loads its
+    own views, so a blob that one job lacks delays no other.
+    """
 
     def __init__(self, links: ReplicaLinks, job: str, blobs: BlobReplicator) -> None:
         self.links = links

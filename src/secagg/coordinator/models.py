@@ -26,6 +26,12 @@ _REBUILD_LOCK = BlobRef(0, bytes(32), 0)
 
 
 class ModelReader:
+    """Returns the verified model of any version of one job.
+
+    If the replicas do not store that model whole, it is rebuilt from an earlier one and the deltas,
+    or read from the archive.
+    """
+
     def __init__(self, services: NodeServices) -> None:
         self._blobs, self._catalog = services.blobs, services.catalog
         self._follower, self._replica_count = services.follower, len(services.config.replicas)

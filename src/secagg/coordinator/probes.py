@@ -112,6 +112,11 @@ class PathProbe:
 
 
 class Probes:
+    """Times small samples of a round's work, by which the cluster recognizes a degraded node.
+
+    Each core calls `run` as a background task. `protocol.health` interprets the durations.
+    """
+
     def __init__(self, services: NodeServices, store: Store | None) -> None:
         """A replica probes every node. An aggregator has no `store`, and probes the replicas."""
         self._services, self._store = services, store

@@ -67,7 +67,11 @@ class _Link:
 
 
 class ReplicaLinks:
-    """All jobs share the links. A `Follower` selects what concerns one job."""
+    """Keeps one process linked to every replica's `LinkHub`, and tracks which of them leads.
+
+    During `run`, `states` holds the newest released state of each job, and `changed` signals every
+    update. All jobs share the links, and a `Follower` selects what concerns one job.
+    """
 
     def __init__(self, peers: Peers, *, is_worker: bool, is_isolated: bool = False) -> None:
         """With `is_isolated`, this process links only to its own node's core."""

@@ -78,6 +78,13 @@ def _select_header(data: BytesLike) -> BytesLike:
 
 
 class BlobReplicator:
+    """Reads and writes one job's blobs across the nodes.
+
+    The `store_*` methods return once a majority of replicas has fsynced the blob, and only then may
+    a commit name it. The `load_*` methods verify the digest, and fetch a missing or corrupt file
+    from a peer.
+    """
+
     def __init__(self, local: BlobStore, peers: Peers, *, should_hold_model: bool = True) -> None:
         """Without `should_hold_model`, or of an archived job, a view has only a model header."""
         self.local, self._peers = local, peers

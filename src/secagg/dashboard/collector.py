@@ -80,7 +80,10 @@ class _PollingClient(ClusterClient):
 
 
 class Collector:
-    """Follows one job. `client` must be entered before `run`."""
+    """Polls one job's status and versions, and builds the data of the dashboard's page from them.
+
+    `client` must be entered before `run`.
+    """
 
     def __init__(self, directory: Path, job: str = DEFAULT_JOB) -> None:
         self.client = _PollingClient(directory, job)

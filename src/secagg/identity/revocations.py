@@ -44,6 +44,12 @@ _UNNAMED_REFUSAL = "the authority has revoked this key"
 
 
 class RevocationSet:
+    """The revoked keys that one node or client directory knows, in memory and on its disk.
+
+    A server passes each connection to `admit_connection`, so that a later revocation also ends it.
+    The set only grows, even if a restore returns the cluster to an earlier state.
+    """
+
     def __init__(self, directory: ClientDirectory | NodeDirectory) -> None:
         self._directory = directory
         self.entries: dict[bytes, Revocation] = {}

@@ -40,7 +40,11 @@ from secagg.protocol.signatures import sign_payload
 
 
 class CommitteeMember:
-    """It needs neither the model nor an update, so outliers and late trainers serve too."""
+    """Answers the confirm and reveal requests of one run, for a site on the committee.
+
+    Each `answer_*` method validates the whole request before it signs a set or releases a share. A
+    member needs neither the model nor an update, so outliers and late trainers serve too.
+    """
 
     def __init__(
         self,

@@ -71,7 +71,11 @@ class _ReportedUpdate:
 
 
 class MaskingSite:
-    """What rounds and tasks share: the site's keys, its mask key shares and its mask seeds."""
+    """Creates a site's keys for one run, shares its mask key, and derives its mask seeds.
+
+    Rounds and tasks have these first two phases in common, and each has a subclass for the rest.
+    The caller calls `answer_keys`, and then `answer_shares`.
+    """
 
     def __init__(
         self,
@@ -178,6 +182,12 @@ class MaskingSite:
 
 
 class Participant(MaskingSite):
+    """Turns a site's update into the reports and the masked upload of one run, without I/O.
+
+    After the phases of `MaskingSite`, the methods follow in the order of their definition. Each
+    validates the coordinator's request before it returns anything that depends on the update.
+    """
+
     context: RunContext
 
     def __init__(

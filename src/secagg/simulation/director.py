@@ -60,6 +60,12 @@ class _FinishedError(Exception):
 
 
 class Director:
+    """Runs one scenario on a local cluster, and records everything that the checker needs.
+
+    `run_scenario` starts the nodes and the sites, and passes each job's events to its `JobDirector`
+    until every job has finished.
+    """
+
     def __init__(
         self,
         scenario: Scenario,

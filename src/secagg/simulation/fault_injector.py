@@ -20,6 +20,12 @@ _STAGING_POLL_SECONDS = 0.005
 
 
 class FaultInjector:
+    """Kills, pauses, slows and isolates replicas as the scenario prescribes.
+
+    A `JobDirector` calls `inject_faults` when a fault is due. The start and the end of each fault
+    are recorded, so that the checker knows which replicas had failed.
+    """
+
     def __init__(
         self,
         scenario: Scenario,

@@ -55,6 +55,12 @@ class DirectorServices:
 
 
 class JobDirector:
+    """Tracks the progress of one job's attempts from the events of the site processes.
+
+    Sites ask for a permit before a step at which a fault may be due. Holding those permits makes
+    each fault occur at its prescribed progress, on a machine of any speed.
+    """
+
     def __init__(
         self, shared: DirectorServices, scenario: Scenario, policy: Policy, settings: Settings
     ) -> None:

@@ -23,6 +23,12 @@ from secagg.simulation.workload.scenario import Scenario
 
 
 class SiteFleet:
+    """Starts the processes that host a scenario's sites, and exchanges messages with them.
+
+    Each process runs a `SiteHost`, and every message from one is passed to `handle`. The director
+    calls `start_sites` first, and `stop_sites` before it checks the history.
+    """
+
     def __init__(
         self,
         groups: ProcessGroups,

@@ -32,6 +32,12 @@ from secagg.transport.client import NodeClient, SocketFactory
 
 
 class SiteAgent:
+    """Takes part in a federation's rounds and tasks for one site directory.
+
+    The caller supplies the function that produces each job's updates, and then calls `run`. The
+    agent handles the network and the protocol. `Site` is the public interface to it.
+    """
+
     def __init__(
         self,
         directory: ClientDirectory,

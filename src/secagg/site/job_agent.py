@@ -69,7 +69,10 @@ class SharedServices:
 
 
 class JobAgent:
-    """It has its own directory, guard, model and trainer, so no other job's failure reaches it."""
+    """Runs one job of a `SiteAgent`, from the verification of versions to the uploads.
+
+    It has its own directory, guard, model and trainer, so no other job's failure reaches it.
+    """
 
     def __init__(self, shared: SharedServices, job: SiteJob, guard: Guard) -> None:
         directory, observer = shared.directory, job.observer

@@ -182,6 +182,12 @@ class BlobWriter:
 
 
 class BlobStore:
+    """Stores immutable files in one local directory, and verifies them by their digests.
+
+    Files are grouped by the attempt that created them, so that `prune_attempt` can delete what an
+    ended attempt leaves. Use `BlobReplicator` for the copies on other nodes.
+    """
+
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self._readers: dict[Path, BlobReader] = {}

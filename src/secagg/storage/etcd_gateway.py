@@ -61,6 +61,12 @@ class MemberStatus(msgspec.Struct, frozen=True, rename="camel"):
 
 
 class EtcdGateway:
+    """Sends requests to one etcd member as JSON over HTTP.
+
+    `call_method` sends a request once. `call_with_resend` survives a change of etcd's leader, but
+    needs a request that is safe to apply twice. Call `close` at the end.
+    """
+
     def __init__(self, endpoint_url: str, ssl_context: ssl.SSLContext) -> None:
         self._endpoint_url = endpoint_url
         self._ssl_context = ssl_context

@@ -185,6 +185,12 @@ class _ShortQueueHandler(_CountingHandler):
 
 
 class HttpClient:
+    """Sends HTTP requests and opens WebSockets to nodes, over TLS and through an optional proxy.
+
+    Use it as an async context manager, or call `close`. A node's refusal raises `RequestError`, and
+    a network failure raises `UnavailableError`, which the caller may retry.
+    """
+
     _handler_type: type[ResponseHandler] = _CountingHandler
 
     def __init__(

@@ -60,7 +60,11 @@ class _ListenerState:
 
 
 class TlsTransport(asyncio.Transport):
-    """The protocol is created after the handshake. The extra `peer_certificate` is in DER."""
+    """The server side of one TLS connection, as an asyncio transport.
+
+    The protocol is created after the handshake. The extra `peer_certificate` is in DER. A handler
+    of a large body can call `bypass_protocol`, and then read with `receive_chunk`.
+    """
 
     def __init__(
         self,

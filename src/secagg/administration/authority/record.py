@@ -99,21 +99,26 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     """The newest certificate of each unrevoked operator, as PEM."""
     signed_revocations: tuple[bytes, ...] = ()
     unsent_revocations: tuple[bytes, ...] = ()
-    """Those of replicas that the cluster has not confirmed. Such a replica may still vote."""
+    """The revocations of replicas that the cluster has not confirmed. Such a replica may still
+    vote."""
     signed_renewals: bytes | None = None
     sufficient_renewals_digests: tuple[bytes | None, ...] = ()
-    """Of earlier values of `signed_renewals` that lack no certificate that a holder waits for."""
+    """The digests of earlier values of `signed_renewals` that lack no certificate that a holder
+    waits for."""
     roster_digests: dict[int, bytes] = {}  # noqa: RUF012
+    """The digests of the signed rosters from which this record descends, by serial number."""
     policy_digests: dict[int, bytes] = {}  # noqa: RUF012
-    """By serial number, of the signed documents that this record descends from."""
+    """The digests of the signed policies from which this record descends, by serial number."""
     skipped_policy_serials: tuple[tuple[int, int], ...] = ()
-    """Open intervals. Only another copy of this record can have signed a serial within one."""
+    """Open intervals of serial numbers. Only another copy of this record can have signed one within
+    them."""
     signed_incarnation: bytes = b""
-    """The latest that this record has signed, or empty before the first recovery."""
+    """The latest incarnation that this record has signed, or empty before the first recovery."""
     earlier_site_keys: frozenset[bytes] | None = None
-    """Replaced by 0.1.0 or 0.2.0, whose rosters list none. None until read from the cluster."""
+    """The site keys that 0.1.0 or 0.2.0 replaced, whose rosters list none. It is None until they
+    are read from the cluster."""
     jobs: dict[str, JobRecord] = {}  # noqa: RUF012
-    """By name, each job but the default one."""
+    """The policy of each job but the default one, by name."""
     job: str = DEFAULT_JOB
     """Whose policy this object has. Only `select_job` changes it, and its result is not stored."""
 

@@ -18,7 +18,11 @@ AUDIT_PREFIX = get_audit_key(0).rstrip("0")
 
 
 class ChainCopy:
-    """One backup run's view of the chain. The caller must lock `backup`."""
+    """Copies the ledger entries in one run of `secagg backup`, and reads their records.
+
+    Call `copy_chain` first, and `mark_released` only after the backup's index is written. The
+    caller must lock `backup`.
+    """
 
     def __init__(self, client: ClusterClient, backup: Backup, is_full: bool) -> None:
         self._client = client

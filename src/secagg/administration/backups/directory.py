@@ -52,11 +52,12 @@ class BackupIndex(Config, frozen=True, kw_only=True):
     created_at: float
     head_version: int
     head_digest: bytes
-    """Of the manifest. Each manifest names the previous one, and its blobs."""
+    """The digest of the manifest of `head_version`. Each manifest names the previous one, and its
+    blobs."""
     head_entry: EntryId | None = None
     """The newest released ledger entry. None in a backup of a release before the ledger."""
     rosters: tuple[BlobRef, ...]
-    """In order of their serial numbers."""
+    """Every stored roster, in the order of their serial numbers."""
     signed_policy: bytes | None
     settings: Settings | None
     """None, like `signed_policy`, if no run of a release before the ledger reached a leader."""

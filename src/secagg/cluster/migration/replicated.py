@@ -104,7 +104,10 @@ def _get_positions(reports: Mapping[str, MigrationReport]) -> dict[str, StorePos
 
 
 class ReplicatedMigration:
-    """Runs before the supervisor, on its port. The caller must lock the node directory."""
+    """Converts the etcd store of an earlier release into a ledger, together with the peers.
+
+    `run` precedes the supervisor, and listens on its port. The caller must lock the node directory.
+    """
 
     def __init__(self, node: NodeDirectory, status: StatusWriter) -> None:
         self._node = node

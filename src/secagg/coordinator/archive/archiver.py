@@ -31,6 +31,12 @@ _MIN_BEHIND_SECONDS = 10.0
 
 
 class Archiver:
+    """Applies the archive policy to one job on one replica.
+
+    `run` lets a `GroupMover` copy groups of versions to or from the buckets, and a `GroupKeeper`
+    maintain the archived ones. Other parts of the core report damage with `request_check`.
+    """
+
     def __init__(
         self, services: NodeServices, access: ArchiveAccess, ledger: LedgerReplica
     ) -> None:

@@ -51,7 +51,11 @@ class _ScrubProgress(msgspec.Struct):
 
 
 class GroupKeeper:
-    """Lasts for one policy and one configuration, so that a change of either checks everything."""
+    """Keeps the archived groups of versions intact in the buckets, and deletes the local copies.
+
+    The `Archiver` creates one for each policy and configuration, so that a change of either checks
+    everything again.
+    """
 
     def __init__(
         self,

@@ -32,7 +32,10 @@ _RESERVED_MODEL_COUNT = 64
 
 
 class GroupMover:
-    """Lasts for one policy and one configuration, so that no vote outlives either."""
+    """Copies groups of versions between this replica and the buckets, and votes for each move.
+
+    The `Archiver` creates one for each policy and configuration, so that no vote outlives either.
+    """
 
     def __init__(
         self,

@@ -34,7 +34,11 @@ _MIN_PEER_BYTES_PER_SECOND = 1e6
 
 
 class ArchiveReader:
-    """Every result is verified against its digest. Nothing returns to the replica's blobs."""
+    """Loads the files and models of archived versions for clients and for this node.
+
+    Every result is verified against its digest. A read never stores a file among the replica's
+    blobs.
+    """
 
     def __init__(self, services: NodeServices) -> None:
         self._services = services

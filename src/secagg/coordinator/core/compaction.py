@@ -48,6 +48,12 @@ class _Progress(msgspec.Struct):
 
 
 class ModelCompactor:
+    """Deletes the whole models of one job's old versions, so that the replica keeps their deltas.
+
+    `BlobRepairer` calls `run` as a background task. `is_kept_whole` tells which models this replica must
+    still have.
+    """
+
     def __init__(self, services: NodeServices, models: ModelReader) -> None:
         self._services, self._follower = services, services.follower
         self._models, self._local = models, services.blobs.local

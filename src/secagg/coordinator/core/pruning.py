@@ -30,6 +30,12 @@ _SWEEP_INTERVAL_SECONDS = 30.0
 
 
 class BlobPruner:
+    """Deletes one job's blobs once no attempt and no version needs them.
+
+    The core calls `run` as a background task, which follows the committed state. It never deletes a
+    file that a published version names.
+    """
+
     def __init__(self, services: NodeServices) -> None:
         self._services, self._follower = services, services.follower
         self._local = services.blobs.local

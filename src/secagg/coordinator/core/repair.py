@@ -77,7 +77,11 @@ async def prefetch_share_tables(services: NodeServices) -> NoReturn:
 
 
 class BlobRepairer:
-    """Keeps a replica's files in the form that `storage.history` describes."""
+    """Fetches the blobs of one job that this node lacks or that are corrupt.
+
+    The core calls `run` as a background task. It keeps a replica's files in the form that
+    `storage.history` describes, and `get_repair_status` reports what is still missing.
+    """
 
     def __init__(
         self,

@@ -23,7 +23,11 @@ logger = logging.getLogger(__name__)
 
 
 class Accumulator:
-    """One task adopts views and changes the sum, so no slot closes during its addition."""
+    """Maintains this node's running sum of the masked uploads of one run.
+
+    The single task of `run` both adopts views and changes the sum, so no slot closes during the
+    addition of its upload.
+    """
 
     def __init__(
         self,

@@ -65,6 +65,12 @@ class _Transfer:
 
 
 class BandwidthBudget:
+    """Admits large transfers in one direction while their expected rates fit into a budget.
+
+    The caller asks `request_capacity` before each transfer, reports its start, progress and end,
+    and calls `adjust_rate` periodically. Rates are in bytes a second.
+    """
+
     def __init__(self) -> None:
         self.worker_count = 0
         self._max_transfer_demand = _FAST_RATE

@@ -48,6 +48,12 @@ class Transfer:
 
 
 class IngestClient:
+    """Lets a worker ask its node's core for permission to start an upload or a download.
+
+    `run` maintains the link to the core's `IngestOwner`. A worker reserves a transfer first, and
+    then reports its progress through `track_transfer`.
+    """
+
     def __init__(self, services: NodeServices) -> None:
         self._peers, self._links = services.peers, services.links
         self._numbers = itertools.count()

@@ -65,6 +65,12 @@ class _WaitingDownload:
 
 
 class DownloadPacer:
+    """Delays the downloads of one job's fast sites, which lowers the node's peak traffic.
+
+    The caller passes each request to `add_request`, and polls `select_downloads` for those that may
+    start. A delay must not postpone the attempt's last report.
+    """
+
     def __init__(self) -> None:
         self._training_seconds: dict[int, float] = {}
         """By roster index, as stated to this node in any attempt, the newest last."""

@@ -24,6 +24,12 @@ from secagg.transport.client import iterate_batches
 
 
 class MirrorRecovery:
+    """Lets a site resume its upload on another node without sending the prefix again.
+
+    `recover_upload` fetches the prefix from a peer, and the routes serve this node's prefixes to
+    its peers.
+    """
+
     def __init__(self, services: NodeServices) -> None:
         self._staging, self._peers = services.staging, services.peers
         self._follower = services.follower

@@ -50,6 +50,12 @@ def _split_data(ranges: list[MirrorRange], data: memoryview) -> list[memoryview]
 
 
 class Mirroring:
+    """Sends and receives the mirrors of one run, which are second copies of unfinished uploads.
+
+    `run` sends the ranges that `IngestState.plan_mirrors` selects, and the peer passes them to
+    `receive_batch`. Mirrors are optional: without one, a site repeats its bytes.
+    """
+
     def __init__(
         self, services: NodeServices, state: IngestState, is_congested: Callable[[], bool]
     ) -> None:

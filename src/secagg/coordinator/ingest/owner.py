@@ -48,7 +48,11 @@ def _get_upload_run(services: NodeServices) -> RunView | None:
 
 
 class IngestOwner:
-    """Each job has its own uploads and its own pacer. All share the budgets and the disk."""
+    """Decides in the core process when the transfers of the node's workers may start.
+
+    Each worker's `IngestClient` connects to `handle_worker`. Each job has its own uploads and its
+    own pacer, and all jobs share the bandwidth budgets and the disk.
+    """
 
     def __init__(self, services: ProcessServices) -> None:
         self._services, self._links = services, services.links

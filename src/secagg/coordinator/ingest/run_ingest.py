@@ -33,6 +33,12 @@ _BUFFER_WAIT_HEARTBEATS = 2
 
 
 class RunIngest:
+    """Performs the I/O for the uploads of one run on one node.
+
+    `IngestState` makes the decisions, and this object applies them to the staged files, the running
+    sum and the mirrors. The `IngestOwner` creates one for each open run.
+    """
+
     def __init__(
         self,
         services: NodeServices,

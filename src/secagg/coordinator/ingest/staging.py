@@ -60,6 +60,12 @@ def _get_directory_id(directory: Path) -> int:
 
 
 class StagedRun:
+    """The staged uploads of one run, by slot, whether they are in files or in shared memory.
+
+    The core creates and deletes them, and workers append the sites' bytes. Each is a prefix of its
+    upload, and is unverified.
+    """
+
     def __init__(
         self,
         directory: Path,

@@ -99,6 +99,12 @@ class Upload:
 
 
 class IngestState:
+    """The state machine of one node's uploads in one run, without I/O.
+
+    The `record_*` methods take what has happened. The others decide which upload is admitted, added
+    or mirrored next, and when a checkpoint is due.
+    """
+
     def __init__(
         self, run: RunView, list_other_states: Callable[[], Sequence["IngestState"]] = tuple
     ) -> None:

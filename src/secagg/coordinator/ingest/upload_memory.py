@@ -148,6 +148,12 @@ class UploadBuffer:
 
 
 class UploadMemory:
+    """One process's access to the upload buffers that all processes of the node share.
+
+    The core calls `assign_buffer` and `free_buffers`. Any process finds an upload's buffer with
+    `find_buffer`.
+    """
+
     def __init__(self, descriptor: int | None = None) -> None:
         """Without a `descriptor` from `create_memory_file`, there is no buffer."""
         self._descriptor = descriptor

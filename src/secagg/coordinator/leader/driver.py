@@ -57,7 +57,11 @@ class _Submission(NamedTuple):
 
 
 class Driver:
-    """One task makes every commit of a job, so each proposal derives from its latest state."""
+    """Executes the steps that one job's `Leader` state machine plans, during one leader's term.
+
+    Commands, checkpoints and votes are passed to the single task of `run`. It makes every commit of
+    the job, so each proposal derives from the latest state.
+    """
 
     def __init__(
         self,

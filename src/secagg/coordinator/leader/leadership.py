@@ -66,6 +66,12 @@ _READS_PER_TIMEOUT = 4
 
 
 class Leadership:
+    """Makes this replica the leader when there is no healthy one, and serves the leader's routes.
+
+    Each replica's core calls `run`. During a term it runs a `Driver` for each job, and passes
+    commands and checkpoints to them.
+    """
+
     def __init__(self, services: ProcessServices, store: Store, ledger: LedgerReplica) -> None:
         self._ledger = ledger
         self._services, self._store, self._links = services, store, services.links

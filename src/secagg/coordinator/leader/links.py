@@ -63,6 +63,13 @@ class DriverInbox:
 
 
 class LinkHub:
+    """Holds the links from all nodes' processes to this replica.
+
+    The `set_*` methods change what the links broadcast, such as each job's released state. While
+    this replica leads, the events that arrive go to the jobs' drivers. The other end of each link
+    is a `ReplicaLinks`.
+    """
+
     def __init__(self, own_links: ReplicaLinks, only_name: str | None = None) -> None:
         """With `only_name`, other nodes get no link, so they do not count this replica as up."""
         self._only_name = only_name

@@ -20,7 +20,11 @@ _MAX_LOADED_BYTES = 32 * 2**20
 
 
 class MaskedSum:
-    """The survivor set of `run` is frozen, so its checkpoints are final."""
+    """Adds the checkpoints of one run, and removes the masks from their sum in two steps.
+
+    `unmask_trailer` precedes `unmask_vector`. The survivor set of `run` must be frozen, so that its
+    checkpoints are final.
+    """
 
     def __init__(self, services: NodeServices, run: RunView) -> None:
         self.trailer: int | None = None

@@ -42,7 +42,11 @@ _RELEASE_TIMEOUT_SECONDS = 15.0
 
 
 class LedgerWriter:
-    """Lasts for one term of one leader. Its other methods make progress only during `run`."""
+    """Appends the leader's entries to the ledger, and changes the ledger's members.
+
+    One object lasts for one term of one leader, which calls `complete_tail` before its first
+    `commit_entry`. Both make progress only during `run`.
+    """
 
     def __init__(self, ledger: LedgerReplica, store: Store, peers: Peers, tail: Tail) -> None:
         self.ledger = ledger

@@ -27,7 +27,11 @@ _Entry = tuple[CatchUp, BlobReader]
 
 
 class CatchUpCache:
-    """Serves the head version, and the previous one for downloads that began before the head."""
+    """Provides the delta that takes a site from an older version directly to a recent one.
+
+    It serves the head version, and the previous one for downloads that began before the head was
+    published.
+    """
 
     def __init__(
         self, blobs: BlobReplicator, catalog: Catalog, follower: Follower, directory: Path

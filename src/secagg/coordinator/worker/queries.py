@@ -62,6 +62,11 @@ def pace_queries(handler: Handler) -> Handler:
 
 
 class QueryHandlers:
+    """The HTTP handlers with which a worker serves one job's versions, records and commands.
+
+    `list_routes` maps the paths to them. Those that need the leader forward their request to it.
+    """
+
     def __init__(self, services: NodeServices, ingest: IngestClient) -> None:
         self._services, self._catalog = services, services.catalog
         self._ingest = ingest

@@ -153,6 +153,12 @@ class Session:
 
 
 class SessionHub:
+    """Relays between the leader and the sites of one job that are connected to this worker.
+
+    A session is one site's control connection. The hub derives each site's status and requests from
+    the committed state, so it can repeat them after a reconnection or a change of leader.
+    """
+
     def __init__(
         self,
         follower: Follower,

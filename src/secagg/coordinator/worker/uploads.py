@@ -33,6 +33,12 @@ _ENDING_POLL_COUNT = 8
 
 
 class UploadHandlers:
+    """The HTTP handlers with which a worker receives masked uploads and uplink probes.
+
+    A site calls `begin_upload` to learn its offset, and then sends the rest to `receive_upload`. A
+    successful response does not mean that the upload is committed.
+    """
+
     def __init__(
         self,
         services: NodeServices,

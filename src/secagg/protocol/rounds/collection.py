@@ -37,6 +37,12 @@ _Demand = tuple[float, tuple[int, int]]
 
 
 class PhaseCollection:
+    """Holds the sites' answers in one phase of one run, and knows which sites are still pending.
+
+    A `PhasePlanner` asks it whether any pending site is worth waiting for, and why each of the
+    others is excluded. Sites are identified by position.
+    """
+
     def __init__(self, view: RunView, presence: Presence, now: float) -> None:
         self.view, self._presence = view, presence
         self.started_at = now

@@ -160,7 +160,11 @@ class Allocation:
 
 
 class JointDraw:
-    """One for all jobs in a leader's term."""
+    """Computes the probabilities with which each job samples each site, given the other jobs.
+
+    All jobs share one object during a leader's term. Each registers with `add_job`, and its
+    `Scheduler` calls `compute_probabilities` before a draw.
+    """
 
     def __init__(self) -> None:
         self._demand_getters: dict[str, Callable[[float], JobDemand]] = {}

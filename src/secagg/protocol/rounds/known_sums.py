@@ -12,18 +12,20 @@ def _exceeds_capacity(set_count: int, byte_count: int) -> bool:
 
 
 class BaseId(Document, frozen=True):
-    """Identifies a round."""
+    """Identifies a round by the version and the model from which it trains."""
 
     version: Count
     head_digest: Digest
-    """Of that version's manifest."""
+    """The digest of that version's manifest."""
     model_digest: Digest
-    """Of its model, or of the signed base that replaces it."""
+    """The digest of that version's model, or of the signed base that replaces it."""
 
 
 class KnownSums(Document, frozen=True):
+    """The survivor sets of one round against which the retry rule checks each further set."""
+
     revealed_sets: tuple[bytes, ...] = ()
-    """Oldest first. Each set holds ascending roster indexes, packed by `pack_indexes`."""
+    """The sets, oldest first. Each holds ascending roster indexes, packed by `pack_indexes`."""
 
     def __bool__(self) -> bool:
         return bool(self.revealed_sets)

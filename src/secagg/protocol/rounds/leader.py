@@ -26,6 +26,13 @@ from secagg.protocol.rounds.view import StateView
 
 
 class Leader:
+    """Decides the next commit of one job. It has no clock, socket or disk.
+
+    The caller passes the sites' messages to `receive_message`, and calls `plan_step` after each
+    input and periodically. Between attempts a `Scheduler` plans the step, and during one the
+    `PhasePlanner` of its phase does.
+    """
+
     def __init__(
         self,
         view: StateView,

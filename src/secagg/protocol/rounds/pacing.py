@@ -89,7 +89,11 @@ def assume_peak_rates(report: Report, max_factor: float = math.inf) -> Report:
 
 @dataclass(frozen=True, kw_only=True)
 class Pacing:
-    """The sizes in bytes and the time limit of a round on the version `base_version`."""
+    """Predicts from a site's reported rates how long its transfers in one round take.
+
+    The fields are the sizes in bytes and the time limit of a round on the version `base_version`.
+    The object is immutable, so the methods that refine a size return a copy.
+    """
 
     window_seconds: float
     small_sum_seconds: float

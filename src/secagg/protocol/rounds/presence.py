@@ -94,6 +94,12 @@ def _get_phase(attempt: Attempt | None) -> Phase | None:
 
 
 class Presence:
+    """Tells the leader whether to keep waiting for a site, and what the site last reported.
+
+    The workers' events arrive through `connect_site` and `disconnect_site`. Planners ask
+    `is_awaited`, and the scheduler asks `list_available_sites`. Nothing here is stored.
+    """
+
     def __init__(self, state: ClusterState, now: float) -> None:
         self.last_arrival_at = now
         self._settings, self._attempt = state.current_settings, state.attempt

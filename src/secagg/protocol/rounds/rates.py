@@ -26,7 +26,11 @@ class _Progress(NamedTuple):
 
 
 class RateEstimator:
-    """Measures one transfer at a time."""
+    """Estimates the rate of a link from one transfer at a time.
+
+    The caller calls `start_transfer`, then `add_bytes` repeatedly, and at the end
+    `finish_transfer`, `abandon_transfer` or `discard_transfer`.
+    """
 
     def __init__(self) -> None:
         self.rate = 0

@@ -36,7 +36,11 @@ _TRAINING_FRACTION = 1 / 10
 
 @dataclasses.dataclass(frozen=True)
 class ReportTiming:
-    """The estimates of one moment in the report phase."""
+    """Compares a measured and an early plan by the times at which their uploads would end.
+
+    The report planner uses it to decide how long to wait for trainers. It holds the estimates of
+    one moment in the report phase, and changes no state.
+    """
 
     view: StateView
     run: RunView

@@ -25,6 +25,11 @@ _MAX_PREFERRED_DIFFERENCE = 60
 
 
 class ReporterSelection:
+    """Selects the reporters that an attempt leaves out, so that its sum may be opened.
+
+    The report planner calls `select_exclusions` before it commits the set of the size sum.
+    """
+
     def __init__(self, context: RunContext, state: ClusterState, generator: random.Random) -> None:
         self._context, self._generator = context, generator
         self._rule = RetryRule(context, state.known_sums)

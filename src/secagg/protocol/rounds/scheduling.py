@@ -156,6 +156,12 @@ def _get_next_window(state: ClusterState, now: float) -> Window:
 
 
 class Scheduler:
+    """Plans one job's steps between attempts, and draws its samples.
+
+    The `Leader` calls `plan_step` while no attempt is open. If none can open, `waiting_reason`
+    holds the cause that `secagg status` shows.
+    """
+
     def __init__(self, presence: Presence, generator: random.Random, joint_draw: JointDraw) -> None:
         self.joint_draw = joint_draw
         self.waiting_reason: str | None = None

@@ -87,69 +87,96 @@ SUM_REVEAL_PHASES = {SumKind.SIZE: Phase.SIZE_REVEAL, SumKind.BOUND: Phase.BOUND
 
 
 class ShareTableRef(Document, frozen=True):
+    """Names a stored table of encrypted shares, which only their committee members can read."""
+
     senders: bytes
+    """The bitmap of the positions whose shares the table holds."""
     blob: BlobRef
+    """The table itself. A majority of replicas has stored it before any state names it."""
 
 
 class Checkpoint(Document, frozen=True, kw_only=True):
     """One node's sum of the uploads of `members`, stored on a majority of replicas."""
 
     source: str
-    """Unique to one running sum. A checkpoint supersedes the previous one of its source."""
+    """Identifies one running sum. A checkpoint supersedes the previous one of its source."""
     sequence_number: int
+    """Orders the checkpoints of one source, so that a late one cannot replace a newer one."""
     run: bytes
+    """The digest of the descriptor of the run to which the uploads belong."""
     members: bytes
-    """A bitmap of positions."""
+    """The bitmap of the positions whose uploads are in `partial_sum`."""
     partial_sum: BlobRef
+    """The sum of those uploads, which is still masked."""
     self_mask_shares: tuple[ShareTableRef, ...]
+    """The shares that came with those uploads, with which the committee removes their self
+    masks."""
 
 
 class Run(Document, frozen=True, kw_only=True):
-    """The fields are in the order of the commits that set them."""
+    """The progress of one attempt's protocol.
+
+    The fields are in the order of the commits that set them.
+    """
 
     descriptor: bytes
+    """The encoded `Descriptor`, which names the base and the sample. Its digest identifies the
+    run."""
     phase: Phase = Phase.KEYS
+    """The phase whose requests the nodes send to the sites. It only advances."""
     phase_start_times: dict[Phase, float]
-    """Of every phase so far."""
+    """The cluster time at which each phase so far began."""
     exclusions: dict[int, Exclusion] = {}  # noqa: RUF012 - msgspec copies the default
-    """By position: the sites that can no longer become survivors."""
+    """Why each site can no longer become a survivor, by position."""
     outlier_sizes: dict[int, Size] = {}  # noqa: RUF012
-    """By position: the size that an outlier exceeded."""
+    """Which kind of size each outlier has exceeded, by position."""
 
     key_holders: bytes = b""
+    """The bitmap of the positions that posted keys in the keys phase."""
     key_table: BlobRef | None = None
+    """The public keys of those sites, with one row for each position."""
 
     mask_key_shares: ShareTableRef | None = None
-    """Its senders are the participant list."""
+    """The shares that remove the pairwise masks of a site that vanishes. Their senders are the
+    participants."""
     group_key_digest: bytes = b""
     group_key_offsets: BlobRef | None = None
-    """None unless the settings name metrics."""
+    """What each site needs to derive the key that blinds the metrics. It is None unless the
+    settings name metrics."""
     revealed_positions: bytes = b""
-    """The sites that may report only the result that they last sent in this round."""
+    """The bitmap of the sites that may report only the result that they last sent in this round."""
 
     early_limits: Limits | None = None
-    """Committed with an early plan. Sites get these instead of the limits of `sizes`."""
+    """The outlier limits that were committed with an early plan. Sites get these instead of the
+    limits of `sizes`."""
     report_tables: tuple[ShareTableRef, ...] = ()
     """The shares of both small sums. Their senders are the reporters. Only a run with an early plan
     has more than one."""
     sum_statement: SumStatement | None = None
     """The set of the size sum, and from `Phase.BOUND_CONFIRM` on that of the bound sum."""
     sum_certificate: Certificate | None = None
-    """Of `sum_statement`, in its reveal phase."""
+    """The committee's signatures of `sum_statement`, which let its members reveal that sum."""
     sizes: SizeSummary | None = None
     """What the size sum has shown: the limits, and the distribution of counts for the plan."""
 
     encoding: bytes = b""
-    """The plan. An early one is committed with `early_limits`."""
+    """The encoded plan, which is empty until its commit and never changes afterward. An early one
+    is committed with `early_limits`."""
     slice_limits: bytes = b""
-    """By position: the slices of its bit planes after which a narrow site stops."""
+    """After how many slices of its bit planes each narrow site stops, by position."""
     checkpoints: tuple[Checkpoint, ...] = ()
-    """No two have a member in common. Their union is the survivor set."""
+    """The committed partial sums. No two have a member in common, and their union is the survivor
+    set."""
 
     statement: Statement | None = None
+    """The frozen survivor set that the committee is asked to sign. Once it is set, no further
+    upload counts."""
     signed_waivers: tuple[bytes, ...] = ()
+    """The authority's waivers of the retry rule, which the members get with `statement`."""
     upload_cutoff_at: float | None = None
+    """When the leader last waited for a site that it then left out, or None if it left out none."""
     certificate: Certificate | None = None
+    """The committee's signatures of `statement`, which let its members reveal their shares."""
 
     @property
     def phase_started_at(self) -> float:
@@ -161,10 +188,15 @@ class Run(Document, frozen=True, kw_only=True):
 
 
 class Attempt(Document, frozen=True, kw_only=True):
-    """Keeps the settings and the membership that were current when it opened."""
+    """The open attempt.
+
+    It keeps the settings and the membership that were current when it opened.
+    """
 
     number: int
+    """Numbers the attempts of one job, and names the directory of this one's blobs."""
     opened_at: float
+    """The cluster time of the opening, from which the deadlines count."""
     report_deadline: float
     """Every live site is awaited until then, and a measured plan still leaves time for all uploads.
     Afterward, a site is awaited only while its own link leaves it time."""
@@ -178,7 +210,8 @@ class Attempt(Document, frozen=True, kw_only=True):
     signed_incarnation: bytes = b""
     run: Run
     extra_reserve_seconds: float = 0.0
-    """Taken from the upload window; see `publication_reserve`."""
+    """The time that is taken from the upload window because recent publications were slow; see
+    `publication_reserve`."""
 
     @property
     def upload_deadline(self) -> float:
@@ -193,17 +226,19 @@ class RetryState(Document, frozen=True, kw_only=True):
     """What the aborted attempts of the current round change in its next attempt."""
 
     omitted_sites: dict[int, Exclusion] = {}  # noqa: RUF012 - msgspec copies the default
-    """By roster index. They stay out of the reporter set, as far as sites can be spared."""
+    """Why each of these roster indexes stays out of the reporter set, as far as sites can be
+    spared."""
     failed_sets: tuple[bytes, ...] = ()
     """For the latest attempts, newest first: the packed roster indexes of the reporters that then
     left or withdrew. The retry avoids depending on them."""
     missed_floor_count: int = 0
-    """The plan spends further bits for each; see `floor_margin`."""
+    """The number of attempts that missed the accuracy floor. The plan spends further bits for each;
+    see `floor_margin`."""
     opened_limits: Limits | None = None
-    """Those of the last opened vector. A retry may have to repeat its set, whose own medians can
-    be lower than those of that attempt's reporters."""
+    """The outlier limits of the last opened vector. A retry may have to repeat its set, whose own
+    medians can be lower than those of that attempt's reporters."""
     failed_sum_count: int = 0
-    """The attempts in which a sum was corrupt, and no member named the sender."""
+    """The number of attempts in which a sum was corrupt, and no member named the sender."""
     accepts_changed_results: bool = False
     """Enough sites' results have changed since the last opened vector to hide each other."""
     timed_out_sites: bytes = b""
@@ -217,18 +252,21 @@ class RetryState(Document, frozen=True, kw_only=True):
 
 
 class UploadMeasurement(Document, frozen=True):
-    """Of the latest uploads under a measured plan. The next report deadline allows for them."""
+    """The duration and the sizes of the latest uploads under a measured plan.
+
+    The next report deadline allows for them.
+    """
 
     seconds: float
     """The time that all uploads would have needed at the throughput of the faster ones."""
     byte_count: int
-    """Of one upload at full width."""
+    """The size of one upload at full width."""
     narrow_byte_count: int = 0
-    """Of the largest narrow upload, or 0 if the plan had none."""
+    """The size of the largest narrow upload, or 0 if the plan had none."""
     plane_byte_count: int = 0
-    """Of one of its bit planes, or 0 if it had none."""
+    """The size of one bit plane of that narrow upload, or 0 if it had none."""
     omissible_byte_count: int = 0
-    """Of its planned slices."""
+    """The size of the planned slices of that narrow upload, which its site may omit."""
 
     @property
     def byte_counts(self) -> tuple[int, int]:
@@ -247,7 +285,7 @@ class FederationState(Document, frozen=True, kw_only=True):
     leader: str = ""
     """The name of the replica that claimed `epoch`, or empty before the first election."""
     job_names: tuple[str, ...] = (DEFAULT_JOB,)
-    """In the order of their creation."""
+    """The names of all jobs, in the order of their creation."""
     roster: BlobRef
     """The signed list of all sites that have ever enrolled."""
     signed_revocations: tuple[bytes, ...] = ()
@@ -304,19 +342,19 @@ class ClusterState(FederationState, frozen=True, kw_only=True):
     first_prunable_attempt: int = 1
     """Earlier attempts precede a recovery. Their blobs may be the last copies of lost versions."""
     abort_count: int = 0
-    """Consecutive aborts since the last version."""
+    """The number of attempts that have aborted since the last version."""
     slot_at: float | None = None
     """The cadence slot in which the last attempt opened."""
     next_sample: bytes | None = None
     """The packed roster indexes that are announced for the next attempt, so that they prefetch."""
     last_upload: UploadMeasurement | None = None
+    """How long the uploads of the latest attempt on this model took."""
     forecast: Forecast | None = None
-    """From the latest bound sum. An early plan is made from it."""
+    """The sizes that the latest bound sum has shown, from which an early plan is made."""
     prefers_early_plan: bool = False
     """Whether an early plan was, or would have been, faster in the last round's first attempt."""
     last_report_seconds: float = 0.0
     """The time from the opening of that attempt to its last report over a link that is not slow."""
-    """How long the uploads of the latest attempt on this model took."""
     publication_seconds: tuple[float, ...] = ()
     """The durations of the latest publications, oldest first; see `publication_reserve`."""
     revealed_sets: tuple[bytes, ...] = ()
@@ -330,6 +368,7 @@ class ClusterState(FederationState, frozen=True, kw_only=True):
     signed_waivers: tuple[bytes, ...] = ()
     """The authority's waivers of the retry rule for the current base."""
     tags: dict[str, Tag] = {}  # noqa: RUF012 - msgspec copies the default
+    """The versions that operators have named, by tag name."""
     tags_changed_at: int = 0
     """As `TagList.changed_at`."""
 

@@ -59,7 +59,11 @@ def describe_missing_model(job: str) -> str:
 
 
 class RunView:
-    """Each set of sites is an array of flags by position, and is empty until its commit."""
+    """Gives read-only access to one committed state of a run, with its bitmaps and tables decoded.
+
+    Each set of sites is an array of flags by position, and is empty until its commit. A later state
+    gets a new view, so derived values can be cached.
+    """
 
     def __init__(
         self, attempt: Attempt, context: RunContext, base_model: Model, blobs: Blobs

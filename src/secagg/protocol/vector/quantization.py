@@ -22,6 +22,12 @@ Words = NDArray[np.uint32]
 
 
 class Quantizer:
+    """Scales and rounds one site's weighted update to integers, and adds the masks.
+
+    The caller calls `mask_block` for each block of the vector, and `finish_checksum` after the last
+    one.
+    """
+
     def __init__(
         self,
         upload_format: UploadFormat,

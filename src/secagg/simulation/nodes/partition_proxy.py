@@ -32,6 +32,11 @@ Route = frozenset[str | None]
 
 
 class PartitionProxy:
+    """Carries the TCP connections between local nodes, so that a simulation can cut or slow them.
+
+    `forward_port` puts the proxy in front of one port of a node. Call `close` to end its thread.
+    """
+
     def __init__(
         self,
         get_node_names: Callable[[], Mapping[int, str]],

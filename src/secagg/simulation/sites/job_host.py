@@ -60,7 +60,10 @@ class HostResources:
 
 
 class JobHost:
-    """Implements `site_probe.Host`, and labels every message to the director with its job."""
+    """Provides what the simulated sites of one job share within a site process.
+
+    It implements `site_probe.Host`, and labels every message to the director with its job.
+    """
 
     def __init__(
         self, resources: HostResources, scenario: Scenario, parameters: Parameters

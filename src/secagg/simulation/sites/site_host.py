@@ -34,6 +34,11 @@ _MAX_STARTING_SITE_COUNT = 16
 
 
 class SiteHost:
+    """Runs one process's part of the simulated sites, and restarts those that have dropped out.
+
+    It receives the director's messages on `channel`, and has a `JobHost` for each job.
+    """
+
     def __init__(self, channel: Channel, task: StartSites) -> None:
         self._channel, self._task, self._scenario = channel, task, task.scenario
         work_directory = Path(task.work_directory)

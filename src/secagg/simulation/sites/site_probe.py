@@ -110,7 +110,10 @@ class AgentState:
 
 
 class SiteProbe(SiteObserver):
-    """Observes one job of one agent. A dropout in that job ends the whole agent."""
+    """Records the events of one job at one simulated site, and makes the site drop out on schedule.
+
+    The production agent calls it as its observer. A dropout in that job ends the whole agent.
+    """
 
     def __init__(self, host: Host, agent: AgentState) -> None:
         self._host = host

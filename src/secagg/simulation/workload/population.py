@@ -53,6 +53,12 @@ def format_site_id(site_index: int) -> str:
 
 
 class Population:
+    """The properties of a scenario's sites, and the dropouts and bugs of each attempt.
+
+    All are derived from the scenario's seed, so the director, the site processes and the oracle
+    each create an equal object.
+    """
+
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
         seed, site_count = scenario.seed, scenario.federation.sites

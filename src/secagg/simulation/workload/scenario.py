@@ -192,7 +192,11 @@ class Job(_Table, frozen=True):
 
 
 class Scenario(_Table, frozen=True):
-    """The top-level tables describe the federation, and the job `selected_job`."""
+    """The validated content of a scenario file, which describes one simulation.
+
+    The top-level tables describe the federation, and the job `selected_job`. `list_job_scenarios`
+    returns such an object for every job.
+    """
 
     versions: PositiveInt
     federation: FederationTable

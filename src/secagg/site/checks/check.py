@@ -102,6 +102,11 @@ class _CheckFailedError(Exception):
 
 @dataclass(frozen=True)
 class SiteCheck:
+    """Runs the checks of `secagg site check`, which tell a member whether its site can take part.
+
+    Create one for each run of the command, and call `run`.
+    """
+
     directory: ClientDirectory
     trainer_command: TrainerCommand | None
     report_finding: Callable[[Finding], None]

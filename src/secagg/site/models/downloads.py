@@ -43,6 +43,12 @@ _MIN_NOT_FOUND_SECONDS = 2.0
 
 
 class Downloader:
+    """Downloads one job's models, as deltas from the model that the site holds or as whole files.
+
+    The caller verifies the manifests, and passes them to `fetch_version`. A model is stored only if
+    it has the digest of its manifest.
+    """
+
     def __init__(
         self,
         connection: JobConnection,

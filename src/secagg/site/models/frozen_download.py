@@ -31,6 +31,12 @@ _PROGRESS_LOG_SECONDS = 60.0
 
 
 class FrozenDownloader:
+    """Downloads the tensors of one job's model that no round changes, in the background.
+
+    The job's agent names each new base with `set_base`, and `run` fetches its frozen part unless
+    the cache has it.
+    """
+
     def __init__(
         self,
         connection: JobConnection,

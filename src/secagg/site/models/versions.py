@@ -38,6 +38,12 @@ class ForkedChainError(ProtocolError):
 
 
 class VersionTracker:
+    """Fetches and verifies one job's rosters and manifests for a site.
+
+    `verify_version` stores each version that it accepts in the site's guard. The site therefore
+    never accepts an earlier version or a fork, even after a restart.
+    """
+
     def __init__(
         self,
         config: ClientConfig,

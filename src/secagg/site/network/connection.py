@@ -83,6 +83,12 @@ def get_request_timeout(status: Status | None, body_size: int = 0) -> float:
 
 
 class Connection:
+    """Keeps a site connected to one node, and moves to another when that node fails.
+
+    Each job gets a `JobConnection` from `add_job`. `run` maintains the WebSocket session, and
+    `call` repeats an HTTP operation on whichever node is current.
+    """
+
     def __init__(
         self,
         site_id: str,

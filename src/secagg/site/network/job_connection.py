@@ -65,6 +65,12 @@ class _SharedConnection(Protocol):
 
 
 class JobConnection:
+    """Lets one job use the site's shared `Connection` as if it were its own.
+
+    The `Connection` passes it the job's messages. It keeps the latest status, queues the requests
+    for the job's handler, and sends the job's reports and answers.
+    """
+
     def __init__(
         self,
         connection: _SharedConnection,

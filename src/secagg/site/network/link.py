@@ -125,7 +125,11 @@ class LinkState:
 
 
 class Direction:
-    """The uplink or the downlink, as one job uses it."""
+    """Measures the uplink or the downlink for one job, and orders its transfers with other jobs'.
+
+    The caller wraps each transfer in `run_transfer`, and reports its progress with `add_bytes`.
+    `probe_when_stale` measures the link between transfers.
+    """
 
     def __init__(
         self,
@@ -391,6 +395,12 @@ class Direction:
 
 
 class Link:
+    """Combines the two `Direction` objects with which one job uses the site's link.
+
+    It supplies the rates of the job's reports to the leader, and estimates how much of a round the
+    upload needs.
+    """
+
     def __init__(
         self, connection: JobConnection, observer: SiteObserver, state: LinkState | None = None
     ) -> None:

@@ -33,7 +33,11 @@ def _refuse_call(*_: object) -> NoReturn:
 
 
 class AgentChild:
-    """Starts the agent. Once it has exited, `outcome` is set and a running call is interrupted."""
+    """Runs the site's agent in a child process for `Site.run`, while this process trains.
+
+    The constructor starts the agent, and `serve_calls` then runs the trainer for it. Once the agent
+    has exited, `outcome` is set and a running call is interrupted.
+    """
 
     def __init__(
         self,

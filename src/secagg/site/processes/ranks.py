@@ -137,6 +137,11 @@ def _send_copy(channel: Channel, call: Call, model_data: memoryview) -> None:
 
 
 class RankServer:
+    """Lets the further ranks of a data-parallel trainer take part in each call of rank 0.
+
+    The agent runs `serve_ranks` for one trainer process, and sends each call through `run_call`.
+    """
+
     def __init__(self, site_directory: Path, busy_rank_ids: Iterable[int] = ()) -> None:
         self._site_directory = site_directory
         self._call: tuple[Call, memoryview] | None = None

@@ -82,7 +82,11 @@ class _RunningCall:
 
 
 class TrainerClient:
-    """Without `generations`, a failed call is neither undone nor followed by a new process."""
+    """Calls the trainer in its own process, and turns the result into an update for the agent.
+
+    Pass `produce_update` to the job's agent. Without `generations`, a failed call is neither undone
+    nor followed by a new process.
+    """
 
     def __init__(
         self,

@@ -58,7 +58,11 @@ class SiteServices:
 
 
 class Contribution:
-    """Training and the upload take long, so one task does both while further requests arrive."""
+    """Sends the result of the site's trainer in one run, first as reports and then as an upload.
+
+    The `RunHandler` passes it the requests that concern the update, and calls `end` when the run is
+    over. Training and the upload take long, so one task does both while further requests arrive.
+    """
 
     def __init__(
         self,

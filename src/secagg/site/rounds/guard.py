@@ -35,19 +35,27 @@ _FILE_NAME = "guard.bin"
 
 
 class GuardState(Document, frozen=True, kw_only=True):
+    """What a site stores about one job, so that a coordinator can neither replay nor undo it."""
+
     policy_serial: int = 0
+    """The highest serial number of a policy that the site has accepted. It refuses lower ones."""
     roster_serial: int = 0
+    """The highest serial number of a roster that the site has accepted. It refuses lower ones."""
     run_sequence_number: int = -1
     """The latest run for which this site created keys. No later process takes part in that run,
     so whatever the site accepted or signed in it is final."""
     signed_incarnation: bytes = b""
-    """The highest under which the site has joined a run. It has been verified."""
+    """The highest incarnation under which the site has joined a run. It has been verified."""
     version: int = 0
+    """The highest version that the site has verified. Only `secagg accept-loss` lowers it."""
     version_digest: bytes | None = None
     """The manifest digest of the highest verified version; None before version 1."""
     head_receipt: bytes = b""
+    """A node's receipt for a version, with which the site shows a single replica that it has lost
+    that version."""
     base_records: tuple[BaseRecord, ...] = ()
-    """Of the latest rounds in which the site reported or revealed, the newest first."""
+    """The records of the latest rounds in which the site reported or revealed, the newest first.
+    The site applies the retry rule to them."""
 
     @cached_property
     def incarnation(self) -> Incarnation:

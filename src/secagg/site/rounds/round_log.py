@@ -30,7 +30,10 @@ logger = logging.getLogger(__name__)
 
 
 class RoundLog(SiteObserver):
-    """Pass this as the observer of a `SiteAgent`, and its `produce_update` as the producer."""
+    """Logs the progress of each round for the site's owner.
+
+    Pass this object as the observer of a `SiteAgent`, and its `produce_update` as the producer.
+    """
 
     def __init__(self, produce_update: UpdateProducer) -> None:
         self._produce_update = produce_update

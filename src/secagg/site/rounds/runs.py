@@ -75,6 +75,12 @@ class _DeclinedRunError(Exception):
 
 
 class RunHandler:
+    """Takes part in the runs of one job, one run at a time.
+
+    `run` reads the requests from the job's connection. A site creates keys for a run only after its
+    guard has stored the run's number, so it never joins a run twice, even across restarts.
+    """
+
     def __init__(
         self,
         directory: ClientDirectory,

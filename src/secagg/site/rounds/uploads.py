@@ -42,6 +42,12 @@ async def keep_connection_open(connection: JobConnection) -> NoReturn:
 
 
 class UploadTransfer:
+    """Sends one masked upload, and resumes it after any failure of the connection or the node.
+
+    A node may lose an upload until it is committed, so `send_until_cancelled` does not return when
+    the last byte is acknowledged.
+    """
+
     def __init__(
         self,
         connection: JobConnection,

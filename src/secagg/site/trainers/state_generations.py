@@ -104,7 +104,11 @@ def select_expendable_index(numbers: Sequence[int]) -> int:
 
 
 class StateGenerations:
-    """Except for listing, the caller holds the site's lock, and no call may be running."""
+    """Records the trainer's state files before each call, so that a failed call can be undone.
+
+    The agent calls `begin_call`, and then `end_call` or `undo_call`. Except for listing, the caller
+    holds the site's lock, and no call may be running.
+    """
 
     def __init__(self, data_directory: Path) -> None:
         self.trainer_directory = data_directory / TRAINER_DIRECTORY_NAME

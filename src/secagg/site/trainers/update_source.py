@@ -37,6 +37,12 @@ TrainingResult = tuple[Model, Update] | WithdrawalReason
 
 
 class UpdateSource:
+    """Provides one job's update for each run, by fetching the base model and calling the trainer.
+
+    `start_training` reuses the result of an earlier attempt on the same base and configuration, so
+    a retry does not train again.
+    """
+
     def __init__(
         self,
         site_id: str,

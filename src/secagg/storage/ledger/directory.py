@@ -44,7 +44,10 @@ def _parse_entry(data: bytes | None, entry_id: EntryId) -> Entry | None:
 
 
 class LedgerDirectory:
-    """A file with a wrong digest counts as absent. At most one process writes at a time."""
+    """Reads and writes the ledger's entries in one directory, as files named by their IDs.
+
+    A file with a wrong digest counts as absent. At most one process writes at a time.
+    """
 
     def __init__(self, path: Path, *, has_two_copies: bool = False) -> None:
         """`has_two_copies` affects only writes. A read always tries both copies."""

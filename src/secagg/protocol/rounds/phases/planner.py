@@ -33,6 +33,12 @@ class UnmaskJob:
 
 
 class PhasePlanner:
+    """The base class of the planners, each of which decides when one phase of a run ends.
+
+    The `Leader` creates one for each phase, and calls `plan_step` until that proposes a commit. A
+    planner holds only volatile state, so a new leader simply creates another.
+    """
+
     def __init__(self, run: RunView, presence: Presence, now: float) -> None:
         self.collection = PhaseCollection(run, presence, now)
         self.should_flush = False

@@ -24,6 +24,11 @@ from secagg.protocol.wire import list_positions
 
 
 class SumRevealPlanner(CommitteePlanner):
+    """Restores the size sum or the bound sum from the members' shares, and proposes the next phase.
+
+    If the sum of the shares fails its checksum, it waits for further members before it aborts.
+    """
+
     def __init__(self, run: RunView, presence: Presence, now: float) -> None:
         super().__init__(run, presence, now)
         self._failed_share_count = 0
