@@ -60,3 +60,9 @@ later timings of a seed, so the gains are those of the traced runs.
   until their deadlines. Only a link with sites counts now, and only once.
 - *A shorter confirmation in long rounds* was rejected on paper. Rates reach the judges up to 4 s after a load begins, so a saturated node would get its verdict before its excuse.
 - *Ignoring old rates* was rejected for the same reason: the reports of a saturated node are as late as those of a throttled one.
+
+## The remaining 26 s
+
+With a throttled leader, one of 23 seeds of `added_time` adds more than 20 s: seed 20 adds 26.1 s, and the median is 10.2 s. Its trace has 10.2 s of detection and then a whole
+failover of 17 s, in which the new leader waits for two killed sites. It has never seen them, and the throttled node cannot report its sessions, so the wait is not shortened
+to 8.5 s. A live site that has yet to leave that node looks the same, and cutting it off would cost more than the 6 s. The wait stays.
