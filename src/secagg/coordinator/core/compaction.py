@@ -50,8 +50,8 @@ class _Progress(msgspec.Struct):
 class ModelCompactor:
     """Deletes the whole models of one job's old versions, so that the replica keeps their deltas.
 
-    `BlobRepairer` calls `run` as a background task. `is_kept_whole` tells which models this replica must
-    still have.
+    `BlobRepairer` calls `run` as a background task. `is_kept_whole` tells which models this
+    replica must still have.
     """
 
     def __init__(self, services: NodeServices, models: ModelReader) -> None:
