@@ -9,6 +9,7 @@ import typer
 from secagg.cli.authority import commit_and_report, confirm_recovery
 from secagg.cli.options import (
     DEFAULT_TIMEOUT_SECONDS,
+    AcceptDisclosure,
     AllowStall,
     AsJson,
     ClientPath,
@@ -102,6 +103,7 @@ def set_settings(
     directory: OperatorPath,
     assignments: Annotated[list[str], typer.Argument(metavar="KEY=VALUE...")],
     allow_stall: AllowStall = False,
+    accept_disclosure: AcceptDisclosure = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
     job: Job = DEFAULT_JOB,
 ) -> None:
@@ -128,7 +130,11 @@ def set_settings(
         commit_and_report(
             directory,
             lambda authority, state: change_policy(
-                authority, state, policy_values, allow_stall=allow_stall
+                authority,
+                state,
+                policy_values,
+                allow_stall=allow_stall,
+                accepts_disclosure=accept_disclosure,
             ),
             timeout,
             job=job,

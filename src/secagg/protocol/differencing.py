@@ -51,14 +51,23 @@ def are_samples_random_enough(probabilities: Collection[float], roster: Roster) 
     return compute_log2_isolation_bound(probabilities, roster) <= MAX_LOG2_ISOLATION_PROBABILITY
 
 
+def _count_enrolled_sites(roster: Roster) -> int:
+    return sum(not site.is_revoked for site in roster.sites)
+
+
+def are_uniform_samples_random_enough(sample_size: int, roster: Roster) -> bool:
+    site_count = _count_enrolled_sites(roster)
+    probabilities = [min(sample_size / max(site_count, 1), 1.0)] * site_count
+    return are_samples_random_enough(probabilities, roster)
+
+
 def require_disclosure_acceptance(
     operation: str, sample_size: int, roster: Roster, *, is_accepted: bool
 ) -> None:
     """Refuse `operation`, such as "a revert", if it may disclose updates without `is_accepted`."""
-    site_count = sum(not site.is_revoked for site in roster.sites)
-    probabilities = [min(sample_size / max(site_count, 1), 1.0)] * site_count
-    if is_accepted or are_samples_random_enough(probabilities, roster):
+    if is_accepted or are_uniform_samples_random_enough(sample_size, roster):
         return
+    site_count = _count_enrolled_sites(roster)
     raise ConfigurationError(
         f"{operation} can disclose a site's update: if sites train again from a model that they "
         "have already trained from, the two sums differ by the updates of the sites that miss one "

@@ -32,6 +32,10 @@ from secagg.identity.certificates import PublicKey, Role, compute_key_digest, en
 from secagg.identity.issuance import CertificateRequest, get_issue_time_ns, read_node_address
 from secagg.identity.renewal import sign_renewal
 from secagg.protocol.credentials import format_holder, sign_renewals
+from secagg.protocol.differencing import (
+    are_uniform_samples_random_enough,
+    require_disclosure_acceptance,
+)
 from secagg.protocol.membership import Roster, RosterEntry, sign_document
 from secagg.protocol.tasks.groups import extend_groups
 
@@ -119,9 +123,28 @@ def change_policy(
     policy_changes: Mapping[str, Any],
     *,
     allow_stall: bool = False,
+    accepts_disclosure: bool = False,
 ) -> Decision:
-    entries = state.roster.sites
-    return _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
+    roster = state.roster
+    decision = _sign_membership(
+        authority, state, roster.sites, policy_changes, allow_stall=allow_stall
+    )
+    if "sample_size" in policy_changes and _exposes_jobs(state, decision.state):
+        require_disclosure_acceptance(
+            "this sample_size, if two jobs' models resemble each other,",
+            decision.state.policy.sample_size,
+            roster,
+            is_accepted=accepts_disclosure,
+        )
+    return decision
+
+
+def _exposes_jobs(old_state: AuthorityState, new_state: AuthorityState) -> bool:
+    """Whether several jobs, which needed no acceptance of disclosure so far, would now need it."""
+    return bool(old_state.jobs) and [
+        are_uniform_samples_random_enough(state.policy.sample_size, state.roster)
+        for state in (old_state, new_state)
+    ] == [True, False]
 
 
 def revoke_sites(
@@ -136,7 +159,15 @@ def revoke_sites(
     for site_id in site_ids:
         index = get_site_index(state.roster, site_id)
         entries[index] = replace(entries[index], is_revoked=True)
-    return _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
+    decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
+    if not _exposes_jobs(state, decision.state):
+        return decision
+    # A revocation may be urgent, so it is not refused.
+    note = (
+        "The samples of the remaining sites vary so little that two jobs with similar models can "
+        "disclose the update of a site that drops out. Enroll more sites, or archive a job."
+    )
+    return Decision(decision.state, notes=[*decision.notes, note])
 
 
 def list_organization_sites(roster: Roster, organization: str) -> list[str]:

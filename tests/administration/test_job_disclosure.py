@@ -1,0 +1,44 @@
+"""A later change cannot silently remove the randomness that let a further job be created."""
+
+import pytest
+from msgspec.structs import replace
+
+from secagg.administration.authority.membership import change_policy, revoke_sites
+from secagg.administration.authority.record import Authority, JobRecord
+from secagg.errors import ConfigurationError
+from tests.support.federations import create_small_federation
+
+SITE_COUNT = 800
+
+
+@pytest.fixture(scope="module")
+def authority(tmp_path_factory):
+    path = tmp_path_factory.mktemp("disclosure") / "federation"
+    return Authority.load(create_small_federation(path, SITE_COUNT).authority_path)
+
+
+def read_state_with_jobs(authority):
+    state = authority.read_state()
+    return replace(state, jobs={"second": JobRecord(state.signed_policy, state.policy_values)})
+
+
+def test_sampling_every_site_needs_acceptance_only_with_several_jobs(authority):
+    state, changes = read_state_with_jobs(authority), {"sample_size": SITE_COUNT}
+
+    with pytest.raises(ConfigurationError, match=r"sample_size=800.*--accept-disclosure"):
+        change_policy(authority, state, changes)
+    accepted = change_policy(authority, state, changes, accepts_disclosure=True).state
+    single_job = change_policy(authority, authority.read_state(), changes).state
+
+    assert accepted.policy.sample_size == single_job.policy.sample_size == SITE_COUNT
+    assert change_policy(authority, accepted, {"sample_size": 799}).state.policy.sample_size == 799
+
+
+@pytest.mark.parametrize(("revoked_count", "has_warning"), [(1, False), (100, True)])
+def test_revocation_that_ends_the_randomness_warns(authority, revoked_count, has_warning):
+    state = read_state_with_jobs(authority)
+    site_ids = [entry.site_id for entry in state.roster.sites[:revoked_count]]
+
+    notes = revoke_sites(authority, state, site_ids, {}).notes
+
+    assert any("can disclose" in note for note in notes) == has_warning
