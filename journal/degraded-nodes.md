@@ -113,3 +113,27 @@ The slow node linked again and repeated the site's old session, which so looked 
 | It also starts no failover if its own link was suspended, as in a timely report | 18.8 s | 17.2 s |
 
 The test's seeds and limit are unchanged. Of seeds 0 to 27, a throttled leader still adds 26.1 s with seed 20. The cause of that is not established.
+
+## Added time and limits in 0.4.0
+
+The goal is that such a fault adds at most 20 s to a round, and costs neither an attempt nor a live site. In the
+deterministic simulation (`python -m tests.deterministic.added_time`),
+twelve kinds of faults usually add 0.1 to 19.5 s to a 600 s round, but a throttled leader added 26 s with one seed
+of 28. With real processes (`python -m benchmarks.fault_matrix --match degraded`), a leader at 0.1 Mbps has added up to
+28 s,
+because TLS handshakes fill such a link.
+
+## Limits
+
+- A link that becomes slow between attempts may be found only just before the next one.
+- A link that carries one connection, but not the node's share of the sites, is found only under load, and costs one
+  failover at each return.
+- A link with a round trip of 150 ms passes with about a third of the required rate. Round trips above 400 ms, and an
+  aggregator's distance, get no further allowance.
+- A CPU that is less than about 20 times slower than a current server's is not found.
+- Peers cannot see a fault between a node and its sites, so each site leaves by its own timeouts.
+- If every link between the nodes is too slow, the nodes can be degraded in turn.
+- While the replicas are saturated, a hung worker keeps its sites until they time out or the supervisor replaces it.
+- A sampled site that dies while it changes nodes is still awaited, for up to 17 s.
+- A round needs about 4 s to spare for a failover.
+- A site that reaches only the degraded node is left out.

@@ -485,3 +485,14 @@ and 12.5-bit deltas. These figures are from 32 cores at a load average near 80.
 | Core-seconds | 247 | 256 | 256 | 260 | 215, missed |
 | GB from sites; written to files | 38.5; 15.0 | 36.9; 16.0 | 38.7; 18.7 | 36.2; 19.3 | 38; 20 |
 | Peak Gbps over 10 s, from sites; to sites | 2.4; 0.6 | 2.2; 5.0 | 2.5; 4.3 | 2.2; 2.1 | 2.5 |
+
+## The fault matrix and the soak on 0.3.0
+
+Each ran once with seed 1 on release 0.3.0, on an AMD EPYC with 32 shared processors and a load average near 100.
+
+| Run | Result |
+| --- | --- |
+| Fault matrix at 29c8a90, `--jobs 7` on 15 cores, 47 minutes | **623 of 626 cases passed.** In the other three, the total sample count fell about sixfold, which cost one attempt, which no longer happens. The checker reported no violation. |
+| Soak at c9298d7, on 4 cores, 32 minutes | Passed: 1,000 versions in 1,000 attempts, with 211 faults. Python's memory by quarter was 249.8, 253.2, 257.2 and 257.8 MiB, and the open files 201, 209, 202 and 202. |
+
+`benchmarks.site_bugs` at 9e070b3, with `--seed 20270108`: 88 bugs and 88 restarts caused no abort and no violation.

@@ -128,3 +128,46 @@ Byte planes are within 5% of the entropy, at 137 and 219 million values a second
 save at most the remaining 0.75 and 0.46 bits, and would be one more format for other languages.
 Gaussian data flatters the fixed width, which one outlier would widen for a whole block. Real
 gradients were not measured here.
+
+## The floor's edge cases, measured errors and the hidden total
+
+- If every site within the outlier limits returns a floating-point tensor as nonnegative, its values are also within 1%
+  from 1e-12 M up, and within 1e-14 M below that, as far as the dtype's range allows.
+- An integer or Boolean value is the mean, rounded to even within the dtype. That is exact if the tensor's error bound
+  is 0. Otherwise the mean has an error of 1e-5 M before it is rounded, or 2^-12 if that is more. Slow links do not
+  change this, and `tolerance` can only lower the first figure.
+
+A value that no survivor changed keeps its bytes, except one in 10^15 under narrow uploads. A tensor that every survivor
+returns as wholly positive, negative, nonnegative or nonpositive is published so. Where noise would cross zero, the
+value is within the floor but has no correct digit.
+
+The floor is statistical: it allows for six standard deviations of rounding noise. The manifest states the worst case
+instead, rounded up to a power of two. Its `tensor_error_bounds` omit the final rounding to the dtype, which adds one
+ulp, and its `error_bound` covers the whole model with that rounding. Rounding an integer adds up to 0.5 to either.
+
+`python -m tests.protocol.measure_encoding` prints this seeded table, for 600 sites with 2,000 to 1,000,000 samples and
+Gaussian updates of 65,536 float32 values. Errors are multiples of M, and sizes are bits a value.
+
+| Case | Largest error | Standard deviation | `error_bound` | Upload | Narrow upload | Delta |
+| --- | --- | --- | --- | --- | --- | --- |
+| Default | 3.2e-06 | 7.3e-07 | 4.3e-05 | 25 | 25.0 | 15.7 |
+| 400 survivors | 3.7e-06 | 8.2e-07 | 4.3e-05 | 25 | 25.0 | 16.1 |
+| Identical updates | 3.5e-06 | 7.2e-07 | 4.0e-05 | 25 | 25.0 | 19.4 |
+| 60 narrow uploads | 4.7e-05 | 2.0e-05 | 1.7e-04 | 25 | 20.2 | 10.1 |
+| 60 narrow uploads, coarse delta | 8.2e-05 | 4.0e-05 | 1.7e-04 | 25 | 20.2 | 9.6 |
+| 600 narrow uploads | 2.3e-05 | 5.8e-06 | 3.4e-04 | 22 | 22.0 | 12.6 |
+| 600 narrow uploads, coarse delta | 8.1e-05 | 3.7e-05 | 6.8e-04 | 22 | 22.0 | 9.7 |
+| 60 narrow uploads, coarse delta, `tolerance = 0.001` | 8.0e-04 | 4.0e-04 | 2.7e-03 | 22 | 16.9 | 5.6 |
+| 60 narrow uploads, coarse delta, `tolerance = 0.01` | 8.4e-03 | 4.0e-03 | 2.2e-02 | 19 | 13.6 | 2.4 |
+
+Survivor sets are public, so two exact totals that differ by one site would give every reader that site's sample count.
+A version therefore omits the total, and whatever would give it exactly.
+
+The means would be multiples of the step divided by the total. So the decoder adds a secret **dither**, a random offset
+within half a step, to each nonzero floating-point value. Its seed is the sum's checksum, which no site sees and every
+leader derives alike. Metrics are rounded to 7 significant digits, and error bounds and delta steps more coarsely. A
+wide float64 tensor can still give the total as a denominator, if the sites return small integers in it.
+
+The coordinator knows the total, but not that of one metric's reporters, which could be one site's count. Sites multiply
+a metric's weights by a factor from their group key, which cancels in the mean, and add noise that changes the mean by
+at most 2^-52 of the values' range. The threat model says what remains visible.

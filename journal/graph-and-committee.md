@@ -60,3 +60,25 @@ share. For a 143-of-255 split, Horner's rule with one reduction per coefficient 
 evaluation alone. Multiplying blocks of 32 coefficients as 16-bit halves, with reductions once per
 block, takes 1.0 ms for the whole split. A cached Vandermonde matrix was not tried: it needs
 8 * t * L bytes, 17 GB or more at L = 65,535.
+
+## Parameters and costs in 0.4.0
+
+| n | m | c | degree | r | L | t | `semi_honest`: degree, L, t |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 | 67 | 5 | 40 | 3 | 70 | 38 | 28, 70, 38 |
+| 600 | 400 | 30 | 108 | 16 | 255 | 143 | 40, 255, 143 |
+| 600 | 450 | 30 | 90 | 16 | 151 | 91 | 32, 138, 82 |
+| 6,000 | 4,000 | 300 | 186 | 33 | 647 | 377 | 48, 468, 265 |
+| 65,535 | 43,690 | 3,276 | 206 | 36 | 745 | 435 | 54, 512, 290 |
+
+One core of a shared AMD EPYC machine, NumPy 2.4, each call timed with `timeit` or `perf_counter`.
+
+| Call | n = 600, m = 400, c = 30 | n = 6,000, m = 4,000, c = 300 |
+| --- | --- | --- |
+| `compute_parameters`, uncached | 0.3 ms | 2.6 ms |
+| `Topology` | | 0.16 ms |
+| `split_secret` | 0.2 ms | 0.6 ms |
+| `combine_shares`, n secrets | 3.6 ms | 69 ms |
+
+A policy at the edge of feasibility forces L = n: `compute_parameters` then takes 50 ms at n = 6,000 and 4 to 6 s at n =
+65,535.

@@ -68,3 +68,25 @@ It now compares nothing, and applies the rule of `model replace` to the samples 
   although the check passed. It now scales the odds to the sample size first.
 - A retry that only took over deferred uploads waited for its next slot and replaced its slow sites, which lost a period and cut off the substitutes. It now opens at once, unchanged.
 - In the first deterministic schedules, slow sites missed attempt 1 although only one job had sampled them. They were refreshing their other job's model at the same priority as the announced one.
+
+## Capacity and openings in 0.4.0
+
+A site's **capacity** is the number of its jobs whose model downloads and uploads fit into one round at its measured
+rates, and is at least one. With 20M parameters and 600 s rounds, it is 1 at 2 Mbps, and 2 at 20 Mbps down and 5 Mbps
+up. Jobs that together need a tenth of the link or less do not count.
+
+Give large jobs the same `round_seconds`, and leave `back_to_back` off. They then open one after another, a twentieth of
+the period apart, or closer if there are more than four. A new job moves its second opening by up to half a period to
+join them. Jobs without a common period use only 80% of a capacity, because their slow sites could otherwise never
+change jobs.
+
+No regular opening waits for another job, and a paused, archived or stalled job reserves no link. A retry waits while
+other jobs need its slow sites, but at most until its own next period.
+
+- The first draws precede the measurement of a link. If they overbook it, the leader replaces that site before the
+  attempt opens.
+- A sample has a fixed size. If too few other sites exist, as when every job samples the whole roster, it takes a busy
+  site, which can then miss a deadline.
+- Privacy comes first. If nearly all links are slow and fully used, one job's sample would follow from the others', and
+  the bound on repeated sums would fail. The leader then draws the fastest sites independently, about 750 of 2,400, and
+  those can be overbooked.

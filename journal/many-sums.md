@@ -30,3 +30,23 @@ A site whose count is confidential should report a rounded one.
 was 8% to 22% at 7 sites and 7% to 67% at 30, from similar to diverse peers.
 
 **A value that one site changes.** Updates are multiples of a unit in the last place, which is how the coordinator can solve that site's count from it.
+
+## Figures and assumptions behind the threat model of 0.4.0
+
+A tensor's only trainer also discloses `sample_count * max(abs(update))`, even if it then drops out: within 8% to the
+coordinator at 600 sites, and within a factor of 2 to sampled sites.
+
+**The coordinator sees a metric that few sites report,** although it publishes one only if three do. A secret factor
+hides the count of the only site that reports or omits it. But one colluding site knows that factor, and a mean of
+values with few digits, such as an accuracy or a float32, can give that count as a denominator.
+
+**A sum of few discrete updates can be decomposed.** If sites change a value by only a few units in the last place, as
+is common in bfloat16, each combination gives a different mean. With three or four sites and known weights, the
+coordinator can recover most such updates. From the published values, one site recovered 3% to 13% of the others' larger
+changes. In a small federation, use float32.
+
+**Repeated models.** Samples vary enough if 256 sums isolate two organizations with a probability of at most 2^-40,
+which samples of 600 meet from about 775 sites. `protocol/differencing.py` derives the bound. It excludes exact
+isolation, not estimation, and assumes an honest leader, that every site is connected and runs the job, and that
+dropouts are independent of the sample. The joint draw checks it for each draw, with approximate probabilities that
+ignore later substitutes.

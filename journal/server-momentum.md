@@ -37,3 +37,24 @@ At publication, sites do not change at all, and the leader reads one more recent
 `docs/operating/training.md` has the table from `benchmarks/server_momentum.py`, on three seeds that did not select the settings.
 Momentum 0.8 misses the limit of one bit in a catch-up delta (1.4 more), and also trains worse. Coding the delta against the predicted step would save that in one delta,
 but not in a catch-up, so it was not built.
+
+## Rounds and accuracy in 0.4.0
+
+Integer tensors and tensors with only one sign, such as variances, stay plain averages. A revert or a replacement ends
+the momentum for two versions, and an unreadable previous version for one.
+
+`Client.load_average` derives the exact average from the history, and the manifest's error bounds refer to it. It meets
+the accuracy floor with two ulps instead of one, divided by the learning rate if that is below 1.
+
+`python -m benchmarks.server_momentum` trains the dense synthetic forecaster through the real encoder, on 40 of 160
+sites, with three seeds. It counts the rounds to the held-out loss that plain averaging has after 20, and the bits a
+parameter that a slow site downloads to catch up four versions. Uploads do not grow.
+
+| `server_learning_rate` | `server_momentum` | Rounds | Download, bits |
+| --- | --- | --- | --- |
+| 1 | 0 | 20, 20, 20 | 12.6 |
+| 1 | 0.5 | 13, 13, 13 | 13.3 |
+| 1.5 | 0.5 | 10, 9, 10 | 13.1 |
+| 2 | 0.4 | 8, 8, 10 | 12.8 |
+| 1 | 0.8 | Over 20, 18, over 20 | 14.0 |
+| 2 | 0 | Over 20 | 12.3 |

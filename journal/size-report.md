@@ -121,3 +121,14 @@ A rule is any function of the model, the history and all sites' results, even un
 ## The checkers can fail
 
 Each of these mutations failed a test: a nonnegative range of 1e-10, no floor check, a norm ratio of 3,500, and a capacity 1.9 times too large.
+
+## The median in 0.4.0
+
+The *median* is the lower median of the sites that report. If fewer than two thirds of the sample report, it is the size
+that a third of the sample exceeds, but at least the second smallest. The limit is the middle column's ratio times the
+upper edge of the median's bin. A size whose median is 0 gets the limit of `sample_count`, and one whose median is above
+2^80 for integers or 2^160 for floating point has no limit. A nonzero median below 2^-160 counts as 2^-160. After an
+attempt has opened its vector and aborted, the round's retries keep at least its limits.
+
+Under an early plan, sites apply the previous round's limits, and the attempt continues only if this round's would leave
+out the same sites.

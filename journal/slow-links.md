@@ -92,3 +92,21 @@ The alliance's intervals were 469 and 465 s at 097f753 (18 cores of a loaded mac
   more than full-size ones.
 - Control messages have their own connection, which shares a site's full link fairly with a transfer,
   but has no priority over it.
+
+## Slack, announcements and the reserve in 0.4.0
+
+A site's **slack** is the time until the deadline, minus the time that its remaining transfers need at those rates. A
+link is **slow** if downloading the whole model and uploading an update together take more than a third of the upload
+window. For 20M float32 parameters and 600 s rounds, 2 Mbps is slow, and 20 Mbps down with 5 Mbps up is not.
+
+- It **announces** each sample during the previous round, so that they can download the current version early and then
+  need only one delta. It can delay an attempt for such a download, but by no more than one `round_seconds` from the
+  announcement.
+
+Narrow uploads and coarse deltas cost accuracy, and latency or a busy machine can make a fast link look slow. So both
+require a link that is **proven slow**, which means slow even at an upper bound of its rates.
+
+The leader waits for each site as long as its own link leaves it time. Once a site's slack is negative even at its peak
+rates, the leader stops waiting, but still counts an upload that arrives while another site is awaited. The upload
+window leaves a reserve of the round for unmasking. Half of that reserve can go to sites that a failover delayed, or to
+all sites if the attempt would otherwise abort.

@@ -121,3 +121,16 @@ Shares of the agent's samples:
 The first run of `benchmarks/site_bugs` published 509 correct versions without an abort, and had one violation: `status`
 listed the ten sites with the most exclusions, and so omitted the one that had just failed. It now lists the most recent first.
 The second run, with the same seed, had none.
+
+## The two ways to run a trainer in 0.4.0
+
+| | `secagg site run` | `Site.run`, `Site.run_async` |
+| --- | --- | --- |
+| It runs on | The main thread of a child process | The calling thread; with `run_async`, one background thread |
+| `sys.argv` | The arguments after `--` | The script's |
+| After a crash | The process is replaced. | The site ends with the script. |
+| After a call has outlasted a round | Its stack is logged, and the process is replaced. | The site withdraws from each round until the call returns. |
+| When the site stops | It gets SIGTERM, and SIGKILL after 5 s. | A `BaseException` is raised in the call. |
+
+Each consecutive replacement doubles the timeout, up to 16 times, so that a slow first call still completes. `Site.run`
+also works in a notebook, and logs to the logger `secagg`.

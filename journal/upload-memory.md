@@ -94,3 +94,9 @@ reads and writes of files and buffers about 30, and masks and additions 9. The P
 | Fewer mirrors | About 3 of the 4 GB are the narrow uploads, for which the round waits. |
 | `RWF_DONTCACHE` or `O_DIRECT` for mirrors | Not built. A failover would read 1 GB from the disk. |
 | A native kernel for decoding | 20M values take 0.4 core-seconds. It would remove the remaining waits for the GIL. Not built. |
+
+## Staging limits in 0.4.0
+
+Until its checkpoint, an upload is **staged**. Most are staged in reused memory, of which a node takes at most an eighth
+of its machine's or container's, and at most 4 GiB. Several jobs share up to a third, and at most 11 GiB. Slow uploads,
+and those that do not fit, go to `data/staging`, where they also outlast a restart of the node.

@@ -45,3 +45,17 @@ Twelve sites, one of them slow, trained a PyTorch network on raw revenue and 63 
 encoder and decoder in one process. With a revenue deviation of 1,000, every `running_var` was within 0.09% of the exact mean.
 With 100,000, the flags' variances stayed positive but were up to 3.5 times too large. In both runs no attempt aborted, and a site
 with a 1,000,000-fold learning rate was left out.
+
+## Which tensors are wide in 0.4.0
+
+Most tensors need at most 32 bits a value. Apart from retries, extreme skew or a fine `tolerance`, two kinds are
+**wide**, and slow links narrow neither:
+
+- The model's smallest tensors, such as normalization statistics, get far more precision than the floor, because their
+  bytes cost little. They take about 50 bits a value at 4 sites, and 57 at 600.
+- A nonnegative tensor with values near 0, such as Adam's second moment, takes about 74 and 84 bits to keep its relative
+  accuracy. Averaging Adam's two moments with the weights therefore makes a slow site's upload about six times as large
+  at 600 sites.
+
+A nonnegative tensor whose values stay well above its updates costs nothing extra. One negative value at one site ends a
+tensor's relative accuracy for that version, even if that site then drops out.

@@ -50,7 +50,7 @@ def test_table_grows_and_shrinks_under_one_trainer(tmp_path, monkeypatch):
             return adapter.load_file("newest.safetensors")
 
         train_version(1)
-        run_code_block("operating/training.md", "Grow an embedding table")
+        run_code_block("operating/change-model.md", "Grow an embedding table")
         larger = adapter.load_file("larger.safetensors")
         run_command(
             "model", "replace", federation.path, "larger.safetensors", "--accept-disclosure"

@@ -36,7 +36,7 @@ UNRELATED = create_summary(create_header(4, 99, recovery_ids=(OTHER_ORIGIN,)))
     [
         pytest.param([CURRENT], "fewer than 2 replicas answer: b is unreachable", id="alone"),
         pytest.param([CURRENT] * 2, "c is unreachable. Start the unreachable", id="absent_member"),
-        pytest.param([CURRENT, EMPTY, EMPTY], "c has no ledger. Follow 'Quorum", id="two_lost"),
+        pytest.param([CURRENT, EMPTY, EMPTY], "c has no ledger. Follow docs/op", id="two_lost"),
         pytest.param(
             [WITHOUT_C, create_summary(create_header(1, 9, "ab"), can_store=False), OLDER],
             "b cannot write",

@@ -1,4 +1,4 @@
-"""Print the accuracy table of docs/encoding.md: `python -m tests.protocol.measure_encoding`."""
+"""Print the error table of journal/encoding.md: `python -m tests.protocol.measure_encoding`."""
 
 import numpy as np
 

@@ -248,7 +248,7 @@ def test_deferral_allows_for_omitted_slices(late_mbps, other_mbps, plane_bits, i
 
 
 def test_layout_follows_the_specification():
-    """The masked words come from the same site's upload at full width. See docs/protocol.md."""
+    """The masked words come from the same site's upload at full width. See docs/protocol/."""
     aggregation, upload_format = create_aggregation(12, 3, 2 * BLOCK_VALUES + 9)
     encoding, rank, slice_limit = upload_format.encoding, 2, 19
     full_format = aggregation.create_format(narrow_positions=bytes(2))

@@ -1,4 +1,4 @@
-"""A second implementation of docs/protocol.md, and the committed vectors that both must produce.
+"""A second implementation of docs/protocol/, and the committed vectors that both must produce.
 
 Only the standard library, AES, BLAKE3 and the curve operations are used for the expected values.
 A change to vectors.json is a change of the wire format.

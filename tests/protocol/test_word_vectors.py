@@ -1,4 +1,4 @@
-"""A second implementation of the Vector and Versions sections of docs/protocol.md.
+"""A second implementation of upload.md and versions.md in docs/protocol/.
 
 It uses only the standard library, AES, BLAKE3, MessagePack and zstd. A change to word_vectors.json
 is a change of the wire format.

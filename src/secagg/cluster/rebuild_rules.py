@@ -26,7 +26,7 @@ ABSENCE_REMEDY = (
     "Start the unreachable replicas. If one is lost for good, start its successor from "
     "`secagg coordinator replace`"
 )
-LOSS_REMEDY = "Follow 'Quorum loss' in docs/operating/recover.md"
+LOSS_REMEDY = "Follow docs/operating/recover.md"
 _FORK_REMEDY = (
     "Stop a replica that has the history to keep, and run `secagg coordinator recover` there while "
     "the others run"

@@ -1,7 +1,8 @@
 """Graph and committee sizes, derived from the privacy policy.
 
 Every site derives the parameters itself, so the computation uses exact integers only: floating
-point could round differently on two machines. docs/parameters.md has the definition and proof.
+point could round differently on two machines. docs/protocol/parameters.md has the definition, and
+contributing/site-checks.md the proof.
 """
 
 from collections.abc import Iterator

@@ -2,7 +2,7 @@
 
 Invariant: both depend on the descriptor digest and the parameters alone. If a later message could
 change them, a coordinator could obtain two committees and take one kind of share from each.
-A position is an index into the sample. docs/parameters.md defines the construction.
+A position is an index into the sample. docs/protocol/parameters.md defines the construction.
 """
 
 import numpy as np
