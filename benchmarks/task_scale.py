@@ -27,7 +27,7 @@ from secagg.administration.control.tasks import TaskOptions, run_task
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
 from secagg.administration.queries.client import ClusterClient
-from secagg.protocol.task_values import decode_sums, encode_values
+from secagg.protocol.task_values import encode_values
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.site.agent import SiteAgent
 from secagg.site.models.verification import VerificationCache
@@ -129,7 +129,7 @@ async def measure_task(path, arguments):
     cores = [item for item in psutil.Process().children(True) if "core" in " ".join(item.cmdline())]
     return {
         "site_count": len(result.site_ids),
-        "is_exact": bool((decode_sums(result.layout, result.total)["counts"] == expected).all()),
+        "is_exact": bool((result.sums["counts"] == expected).all()),
         "seconds": round(ended_at - started_at, 1),
         "step_starts": step_starts,
         "omitted": result.describe_exclusions(),

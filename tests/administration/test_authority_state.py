@@ -51,12 +51,14 @@ ACCEPTED_VALUES = {
     "max_update_norm": ["1e-30", "1000", "1e30", "unlimited"],
     "evaluate_every": ["1", "10", "never"],
     "evaluation_accepts_disclosure": ["true", "false"],
+    "evaluation_is_exact": ["true", "false"],
     "trainer_version": ["1.10", "2", "V1.0", "true", "é", "any"],
     "dp_clip_norm": ["1e-30", "1e30"],
     "dp_noise_multiplier": ["0.1", "100"],
     "dp_max_epsilon": ["0.5", "10000"],
     "dp_delta": ["1e-15", "0.01", "auto"],
     "dp_weight_cap": ["1", str(MAX_SAMPLE_COUNT), "off"],
+    "dp_evaluation_clip_norms": ["wape=2e4/1e5, by_weekday[7x2]=3", "off"],
     "worker_count": ["1", "auto"],
 }
 PRIVACY_VALUES = {"dp_clip_norm": "1", "dp_noise_multiplier": "20", "dp_max_epsilon": "1000"}

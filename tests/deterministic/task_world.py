@@ -10,7 +10,7 @@ import pytest
 from secagg.administration.control.tasks import TaskOptions, submit_task, wait_for_record
 from secagg.administration.queries.tasks import load_task_result
 from secagg.protocol.messages import KeysAnswer, RevealAnswer
-from secagg.protocol.task_values import decode_sums, encode_values
+from secagg.protocol.task_values import encode_values
 from secagg.protocol.tasks.messages import PartAnswer
 from secagg.site.agent import SiteAgent
 from secagg.site.tasks.duty import TaskDuty
@@ -86,8 +86,7 @@ class TaskWorld(World):
         """Compare with the plaintext sum, and return the indexes of the counted sites."""
         result = self.call_client(lambda client: load_task_result(client, record))
         survivors = {self.site_indexes[site_id] for site_id in result.site_ids}
-        sums = decode_sums(result.layout, result.total)
-        assert_sums(sums, [self.arrays[index] for index in survivors])
+        assert_sums(result.sums, [self.arrays[index] for index in survivors])
         self.groups = [set(group) for group in result.roster.groups]
         if not record.request.accepts_disclosure:
             assert survivors == {

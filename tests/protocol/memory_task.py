@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import RevealRequest
+from secagg.protocol.privacy.clip_norms import parse_clip_norms
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.task_values import decode_sums, encode_values
 from secagg.protocol.tasks.context import TaskContext, TaskDescriptor
@@ -23,8 +24,9 @@ from secagg.protocol.tasks.messages import (
     TaskKeysRequest,
 )
 from secagg.protocol.tasks.participant import TaskParticipant
+from secagg.protocol.tasks.privacy import clip_values
 from secagg.protocol.tasks.records import TaskExclusion, TaskRecord, verify_task_evidence
-from secagg.protocol.tasks.request import AuthorizedTask, OpenTask, TaskRequest
+from secagg.protocol.tasks.request import AuthorizedTask, OpenTask, TaskPrivacy, TaskRequest
 from secagg.protocol.wire import compute_digest, decode, encode, pack_indexes, unpack_indexes
 from tests.protocol.membership_fixtures import get_membership
 
@@ -43,6 +45,16 @@ def create_request(**changes):
         threat_model="malicious",
     )
     return replace(request, **changes)
+
+
+def create_privacy(clip_norms, noise_multiplier=1.0, max_rho=1.0):
+    return TaskPrivacy(
+        clip_norms=parse_clip_norms(clip_norms),
+        noise_multiplier=noise_multiplier,
+        max_epsilon=8.0,
+        delta=1e-6,
+        max_rho=max_rho,
+    )
 
 
 def sign_request(signing_key, request):
@@ -97,7 +109,7 @@ class MemoryTask:
         self._answers = deque((index, TaskAcceptance()) for index in sorted(self.present_sites))
 
     def create_context(self, sample):
-        layout = encode_values(self.arrays[0]).layout
+        layout = self.create_values(0).layout
         descriptor = TaskDescriptor(
             request_digest=compute_digest(self.task.encoded_request),
             roster_digest=compute_digest(encode(self.roster)),
@@ -108,8 +120,12 @@ class MemoryTask:
         )
         return TaskContext(encode(descriptor), self.task, self.roster)
 
+    def create_values(self, index):
+        values, request = encode_values(self.arrays[index]), self.task.request
+        return clip_values(request, values) if request.privacy else values
+
     def create_participant(self, context, index):
-        key, values = self.membership.identity_keys[index], encode_values(self.arrays[index])
+        key, values = self.membership.identity_keys[index], self.create_values(index)
         return TaskParticipant(context, context.position_by_index[index], key, values)
 
     def _answer_request(self, index, request):
@@ -118,7 +134,7 @@ class MemoryTask:
             return None
         if isinstance(request, ComputeRequest):
             self.computing_sites.add(index)
-            return LayoutAnswer(encode(encode_values(self.arrays[index]).layout))
+            return LayoutAnswer(encode(self.create_values(index).layout))
         if isinstance(request, TaskKeysRequest):
             if (context := self._contexts.get(request.descriptor)) is None:
                 context = TaskContext(request.descriptor, self.task, self.roster)

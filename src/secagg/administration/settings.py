@@ -11,6 +11,11 @@ import msgspec
 from secagg.configuration import MAX_WORKER_COUNT
 from secagg.errors import ConfigurationError
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, ThreatModel
+from secagg.protocol.privacy.clip_norms import (
+    CLIP_NORMS_RULE,
+    parse_clip_norms,
+    validate_value_count,
+)
 from secagg.protocol.settings import MAX_METRIC_COUNT, Settings
 from secagg.protocol.trainer_version import (
     NO_TRAINER_VERSION_WORDS,
@@ -39,14 +44,17 @@ POLICY_KEYS = (
     "server_momentum",
     "evaluate_every",
     "evaluation_accepts_disclosure",
+    "evaluation_is_exact",
     "trainer_version",
     "dp_clip_norm",
     "dp_noise_multiplier",
     "dp_max_epsilon",
     "dp_delta",
     "dp_weight_cap",
+    "dp_evaluation_clip_norms",
 )
 
+_MAX_CLIP_NORMS_LENGTH = 1000
 _METRIC_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_./@-]{0,63}")
 _BOOLEANS = {"true": True, "yes": True, "on": True, "1": True}
 _BOOLEANS |= {"false": False, "no": False, "off": False, "0": False}
@@ -104,6 +112,15 @@ def _parse_trainer_version(value: Any) -> str | None:
     return str(value)
 
 
+def _parse_evaluation_clip_norms(value: Any) -> str | None:
+    if value is None or str(value).lower() in ("off", "none"):
+        return None
+    if not isinstance(value, str) or len(value) > _MAX_CLIP_NORMS_LENGTH:
+        raise ValueError
+    validate_value_count(parse_clip_norms(value))
+    return value
+
+
 _BOOLEAN_RULE = _Rule("true or false", lambda value: _BOOLEANS[str(value).lower()])
 _RULES = {
     "round_seconds": _create_number_rule(float, 8, 86_400),
@@ -130,12 +147,18 @@ _RULES = {
     "server_momentum": _create_number_rule(float, 0, 0.99),
     "evaluate_every": _create_number_rule(int, 1, 10**9, "never"),
     "evaluation_accepts_disclosure": _BOOLEAN_RULE,
+    "evaluation_is_exact": _BOOLEAN_RULE,
     "trainer_version": _Rule(f"{TRAINER_VERSION_RULE}, or any", _parse_trainer_version, "any"),
     "dp_clip_norm": _create_number_rule(float, 1e-30, 1e30, "off"),
     "dp_noise_multiplier": _create_number_rule(float, 0.1, 100, "off"),
     "dp_max_epsilon": _create_number_rule(float, 0.01, 10_000, "off"),
     "dp_delta": _create_number_rule(float, 1e-15, 0.01, "auto"),
     "dp_weight_cap": _create_number_rule(int, 1, MAX_SAMPLE_COUNT, "off"),
+    "dp_evaluation_clip_norms": _Rule(
+        f"up to {_MAX_CLIP_NORMS_LENGTH} characters of {CLIP_NORMS_RULE}, or off",
+        _parse_evaluation_clip_norms,
+        "off",
+    ),
     "worker_count": _create_number_rule(int, 1, MAX_WORKER_COUNT, "auto"),
 }
 

@@ -20,9 +20,15 @@ from secagg.cli.output import format_time, print_line, print_notes, print_table
 from secagg.cli.session import run_with_client
 from secagg.cli.tasks import (
     DEFAULT_TASK_TIMEOUT_SECONDS,
+    PRIVACY_NOTE,
+    ClipNorms,
     CountEverySite,
+    Delta,
+    Exact,
     MaxColludingSites,
+    MaxEpsilon,
     MinSites,
+    NoiseMultiplier,
     SampleSize,
     TaskTimeout,
     create_status_printer,
@@ -35,13 +41,20 @@ if TYPE_CHECKING:
 _MAX_PRINTED_VALUE_COUNT = 8
 
 
-def _format_metric(value: object) -> str:
+def _format_metric(value: object, digit_count: int = 6) -> str:
     if isinstance(value, list):
-        texts = [*map(_format_metric, value[:_MAX_PRINTED_VALUE_COUNT])]
+        texts = [_format_metric(item, digit_count) for item in value[:_MAX_PRINTED_VALUE_COUNT]]
         return f"[{' '.join(texts + ['...'] * (len(value) > len(texts)))}]"
     if isinstance(value, float):
-        return f"{value:.6g}"
+        return f"{value:.{digit_count}g}"
     return "undefined" if value is None else str(value)
+
+
+def _format_cell(model: "ModelMetrics", name: str) -> str:
+    if name not in model.metrics:
+        return "-"
+    text, deviation = _format_metric(model.metrics[name]), (model.noise_deviations or {}).get(name)
+    return text if deviation is None else f"{text} +/- {_format_metric(deviation, 2)}"
 
 
 def _list_metric_names(evaluations: Sequence["Evaluation"]) -> list[str]:
@@ -49,9 +62,7 @@ def _list_metric_names(evaluations: Sequence["Evaluation"]) -> list[str]:
 
 
 def _format_model(model: "ModelMetrics", names: Sequence[str]) -> list[str]:
-    cells = [
-        _format_metric(model.metrics[name]) if name in model.metrics else "-" for name in names
-    ]
+    cells = [_format_cell(model, name) for name in names]
     return [model.label, "-" if model.version is None else str(model.version), *cells]
 
 
@@ -94,6 +105,11 @@ def evaluate_models(
     min_site_count: MinSites = 3,
     max_colluding_sites: MaxColludingSites = None,
     task_timeout: TaskTimeout = DEFAULT_TASK_TIMEOUT_SECONDS,
+    dp_clip_norms: ClipNorms = None,
+    dp_noise_multiplier: NoiseMultiplier = None,
+    dp_max_epsilon: MaxEpsilon = None,
+    dp_delta: Delta = None,
+    is_exact: Exact = False,
     as_json: AsJson = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
@@ -115,6 +131,11 @@ def evaluate_models(
         min_site_count=min_site_count,
         max_colluding_sites=max_colluding_sites,
         timeout_seconds=task_timeout,
+        dp_clip_norms=",".join(dp_clip_norms) if dp_clip_norms else None,
+        dp_noise_multiplier=dp_noise_multiplier,
+        dp_max_epsilon=dp_max_epsilon,
+        dp_delta=dp_delta,
+        is_exact=is_exact,
     )
     if job is None and versions:
         job = split_selection(versions[0])[0]
@@ -143,6 +164,8 @@ def evaluate_models(
     print_table(
         ("MODEL", "VERSION", *names), (_format_model(item, names) for item in evaluation.models)
     )
+    if result.noise_deviations is not None:
+        print_notes([f"After +/- is the standard deviation of the noise. {PRIVACY_NOTE}"])
     print_notes(f"Omitted {line}" for line in result.describe_exclusions())
 
 

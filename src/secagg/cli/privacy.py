@@ -41,7 +41,9 @@ def show_report(
         )
     if report.other_jobs:
         print_line(f"Jobs without differential privacy: {', '.join(report.other_jobs)}.")
-    print_line("No epsilon covers tasks, evaluations or rounds without differential privacy.")
+    if report.exact_task_count:
+        print_line(f"{report.exact_task_count} sum(s) or evaluation(s) had no noise.")
+    print_line("No epsilon covers rounds, sums or evaluations without differential privacy.")
 
 
 @app.command("plan")

@@ -33,6 +33,10 @@ app = create_group("List the sums and evaluations that have ended, and get their
 DEFAULT_TASK_TIMEOUT_SECONDS = 300.0
 _OUTPUT_SUFFIXES = (".json", ".npz")
 _MAX_PRINTED_VALUE_COUNT = 8
+PRIVACY_NOTE = (
+    "Each site clipped its values and added noise. A site whose function failed, or lacks a name "
+    "or its shape, added zeros instead, and only its own log says so."
+)
 
 CountEverySite = Annotated[
     bool,
@@ -53,6 +57,27 @@ MaxColludingSites = Annotated[
 ]
 TaskTimeout = Annotated[
     float, typer.Option("--task-timeout", metavar="SECONDS", help="The time for each site.")
+]
+ClipNorms = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--dp-clip-norm",
+        metavar="NAME=NORM",
+        help="Add noise for differential privacy, and sum only these names. An array also needs "
+        "its shape, and a ratio two norms: by_weekday[7]=5e4, wape=2e4/1e5. Repeatable.",
+    ),
+]
+NoiseMultiplier = Annotated[float | None, typer.Option(help="Default: that of a private job.")]
+MaxEpsilon = Annotated[
+    float | None,
+    typer.Option(help="Each site's budget for all jobs and tasks. Default: that of a private job."),
+]
+Delta = Annotated[float | None, typer.Option(help="Default: that of a private job, or 1e-6.")]
+Exact = Annotated[
+    bool,
+    typer.Option(
+        "--exact", help="Add no noise although sites have a privacy budget. No epsilon covers this."
+    ),
 ]
 Output = Annotated[
     Path | None,
@@ -93,6 +118,7 @@ def _describe_record(record: "TaskRecord") -> dict[str, Any]:
         "models": [item.label for item in request.models],
         "config": request.config,
         "accepts_disclosure": request.accepts_disclosure,
+        "noise_multiplier": request.privacy.noise_multiplier if request.privacy else None,
         "opened_at": record.opened_at,
         "ended_at": record.ended_at,
         "site_count": record.site_count,
@@ -122,12 +148,12 @@ def _report_result(result: "TaskResult", output: Path | None, as_json: bool) -> 
     import json
 
     from secagg.administration.queries.tasks import format_task_id
-    from secagg.protocol.task_values import decode_sums
     from secagg.storage.files import write_durably
 
-    arrays = decode_sums(result.layout, result.total)
+    arrays, deviations = result.sums, result.noise_deviations
     document = _describe_record(result.record) | {
         "sums": {name: array.tolist() for name, array in arrays.items()},
+        "noise_deviations": deviations,
         "site_ids": result.site_ids,
         "excluded_site_ids": result.list_excluded_sites(),
     }
@@ -143,13 +169,25 @@ def _report_result(result: "TaskResult", output: Path | None, as_json: bool) -> 
         f"Task {request.name} ({format_task_id(request.task_id)}) summed "
         f"{len(result.site_ids)} sites." + (f" Wrote {output}." if output else "")
     )
-    if output is None:
+    if deviations is not None:
+        print_table(
+            ("NAME", "SHAPE", "SUM", "NOISE DEVIATION"),
+            (
+                (*_format_row(name, arrays[name], ".6g"), f"{deviations[name]:.3g}")
+                for name in arrays
+            ),
+        )
+        print_notes([PRIVACY_NOTE])
+    elif output is None:
         print_table(("NAME", "SHAPE", "SUM"), (_format_row(*item) for item in arrays.items()))
     print_notes(f"Omitted {line}" for line in result.describe_exclusions())
 
 
-def _format_row(name: str, array: Any) -> tuple[str, str, str]:
-    values = [*map(str, array.reshape(-1)[:_MAX_PRINTED_VALUE_COUNT].tolist())]
+def _format_row(name: str, array: Any, number_format: str = "") -> tuple[str, str, str]:
+    values = [
+        format(item, number_format)
+        for item in array.reshape(-1)[:_MAX_PRINTED_VALUE_COUNT].tolist()
+    ]
     values += ["..."] * (array.size > len(values))
     return name, "x".join(map(str, array.shape)) or "-", " ".join(values)
 
@@ -169,6 +207,11 @@ def sum_task(
     min_site_count: MinSites = 3,
     max_colluding_sites: MaxColludingSites = None,
     task_timeout: TaskTimeout = DEFAULT_TASK_TIMEOUT_SECONDS,
+    dp_clip_norms: ClipNorms = None,
+    dp_noise_multiplier: NoiseMultiplier = None,
+    dp_max_epsilon: MaxEpsilon = None,
+    dp_delta: Delta = None,
+    is_exact: Exact = False,
     job: Job = DEFAULT_JOB,
     as_json: AsJson = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
@@ -189,6 +232,11 @@ def sum_task(
         min_site_count=min_site_count,
         max_colluding_sites=max_colluding_sites,
         timeout_seconds=task_timeout,
+        dp_clip_norms=",".join(dp_clip_norms) if dp_clip_norms else None,
+        dp_noise_multiplier=dp_noise_multiplier,
+        dp_max_epsilon=dp_max_epsilon,
+        dp_delta=dp_delta,
+        is_exact=is_exact,
     )
     result = run_with_client(
         directory,

@@ -22,8 +22,11 @@ from secagg.protocol.task_values import (
     validate_name,
 )
 
+_MIN_DENOMINATOR_DEVIATIONS = 3
+"""A noisy denominator that is nearer to 0 gives a ratio without any useful error estimate."""
+
 MetricValue = int | float | list[Any] | None
-"""None is a ratio whose denominator is 0. A list is nested like the evaluator's array."""
+"""None is a ratio whose denominator is 0 or mostly noise. A list is nested like its array."""
 
 
 @dataclass(frozen=True, repr=False)
@@ -68,24 +71,62 @@ def join_model_metrics(results: Sequence[EncodedValues]) -> EncodedValues:
     return join_values({_get_prefix(index): result for index, result in enumerate(results)})
 
 
-def compute_metrics(sums: Mapping[str, NDArray[Any]], model_index: int) -> dict[str, MetricValue]:
-    """Return one model's metrics from the decoded sum of `join_model_metrics`."""
-    prefix = _get_prefix(model_index)
+def list_array_names(metric: str, model_index: int, *, is_ratio: bool) -> list[str]:
+    parts = ("numerator", "denominator") if is_ratio else ("sum",)
+    return [f"{_get_prefix(model_index)}{part}/{metric}" for part in parts]
+
+
+def compute_metrics(
+    sums: Mapping[str, NDArray[Any]],
+    model_index: int,
+    deviations: Mapping[str, float] | None = None,
+) -> dict[str, MetricValue]:
+    """Return one model's metrics from the decoded sum of `join_model_metrics`.
+
+    `deviations` are the standard deviations of the noise in a private sum, by array.
+    """
     metrics: dict[str, MetricValue] = {}
+    for name, (key, *other_keys) in _list_metrics(sums, model_index).items():
+        metrics[name] = sums[key].tolist()
+        for other_key in other_keys:
+            deviation = deviations[other_key] if deviations else 0.0
+            metrics[name] = _divide_sums(sums[key], sums[other_key], deviation)
+    return metrics
+
+
+def compute_metric_deviations(
+    sums: Mapping[str, NDArray[Any]], model_index: int, deviations: Mapping[str, float]
+) -> dict[str, MetricValue]:
+    """Return the standard deviation of each metric's noise. A ratio's is a first-order estimate."""
+    metrics: dict[str, MetricValue] = {}
+    for name, (key, *other_keys) in _list_metrics(sums, model_index).items():
+        metrics[name] = deviations[key]
+        for other_key in other_keys:
+            denominator, deviation = np.abs(sums[other_key]), deviations[other_key]
+            ratio = sums[key] / np.maximum(denominator, deviation)
+            error = np.hypot(deviations[key], ratio * deviation)
+            metrics[name] = _divide_sums(error, denominator, deviation)
+    return metrics
+
+
+def _list_metrics(sums: Mapping[str, NDArray[Any]], model_index: int) -> dict[str, list[str]]:
+    """Return the array names of each metric, sorted by the metric's name."""
+    prefix, metrics = _get_prefix(model_index), {}
     for key, values in sums.items():
         part, _, name = key.removeprefix(prefix).partition("/")
-        if key.startswith(prefix) and part == "sum":
-            metrics[name] = values.tolist()
-        elif key.startswith(prefix) and part == "numerator":
-            denominator = sums.get(f"{prefix}denominator/{name}")
-            if denominator is None or denominator.shape not in ((), values.shape):
+        if key.startswith(prefix) and part in ("sum", "numerator"):
+            metrics[name] = keys = list_array_names(name, model_index, is_ratio=part != "sum")
+            if keys[-1] not in sums or sums[keys[-1]].shape not in ((), values.shape):
                 raise ProtocolError(f"the ratio {name!r} has no matching denominator")
-            metrics[name] = _divide_sums(values, denominator)
     return dict(sorted(metrics.items()))
 
 
-def _divide_sums(numerator: NDArray[Any], denominator: NDArray[Any]) -> MetricValue:
-    is_defined = denominator != 0
+def _divide_sums(
+    numerator: NDArray[Any], denominator: NDArray[Any], denominator_deviation: float
+) -> MetricValue:
+    is_defined = (
+        abs(denominator.astype(float)) > _MIN_DENOMINATOR_DEVIATIONS * denominator_deviation
+    )
     quotient = numerator.astype(np.float64) / np.where(is_defined, denominator, 1).astype(float)
     value: MetricValue = np.where(is_defined, quotient, np.array(None)).tolist()
     return value

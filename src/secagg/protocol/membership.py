@@ -99,6 +99,10 @@ class Policy(Document, frozen=True):
     """The sample count from which a site has its full weight. None gives it to every site."""
     dp_max_rho: float = 0.0
     """The budget that sites enforce. The authority derives it from the epsilon and the delta."""
+    dp_evaluation_clip_norms: str | None = None
+    """The metrics of the job's private evaluations; see `privacy/clip_norms.py`."""
+    evaluation_is_exact: bool = False
+    """Whether the evaluations of `evaluate_every` have no noise even where sites have a budget."""
 
     @property
     def is_private(self) -> bool:

@@ -88,6 +88,7 @@ def derive_policy(
         server_momentum=values.get("server_momentum", 0.0),
         evaluate_every=values.get("evaluate_every"),
         evaluation_accepts_disclosure=values.get("evaluation_accepts_disclosure", False),
+        evaluation_is_exact=values.get("evaluation_is_exact", False),
         trainer_version=values.get("trainer_version"),
     )
     return add_privacy(policy, values)
@@ -141,8 +142,10 @@ def list_policy_notes(policy: Policy, organizations: Sequence[str]) -> list[str]
             "Scheduled evaluations count every site, so two of them that differ by one site can "
             "give its values."
         )
-    if policy.is_private and policy.evaluate_every:
+    if policy.evaluate_every and policy.evaluation_is_exact:
         notes.append("The evaluations of evaluate_every are exact, and no epsilon covers them.")
+    elif policy.evaluate_every and policy.is_private:
+        notes.append("Each evaluation of evaluate_every costs as much privacy budget as a round.")
     if policy.min_survivors == policy.sample_size:
         notes.append(
             f"min_survivors equals sample_size={policy.sample_size}, "

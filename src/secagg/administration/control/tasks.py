@@ -13,12 +13,14 @@ from secagg.administration.authority.groups import (
     require_usable_group,
 )
 from secagg.administration.authority.record import (
+    AuthorityState,
     lock_authority,
     lock_authority_path,
     read_authority_state,
 )
 from secagg.administration.control.synchronization import commit_decision
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.privacy.tasks import PrivacyOptions, derive_task_privacy
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.tasks import TaskResult, format_task_id, load_task_result
 from secagg.administration.settings import requires_groups
@@ -28,6 +30,7 @@ from secagg.protocol.membership import Policy, Roster, TrainerConfig, verify_pol
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.tasks.groups import extend_groups
+from secagg.protocol.tasks.privacy import derive_private_layout
 from secagg.protocol.tasks.records import TaskRecord, TaskStatus
 from secagg.protocol.tasks.request import (
     MAX_MODEL_COUNT,
@@ -47,7 +50,7 @@ _POLL_SECONDS = 0.05
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
-class TaskOptions:
+class TaskOptions(PrivacyOptions):
     accepts_disclosure: bool = False
     """Count every site that answers, instead of only complete fixed groups."""
     sample_size: int | None = None
@@ -102,8 +105,13 @@ def _create_request(
     config: TrainerConfig,
     options: TaskOptions,
     policy: Policy,
+    state: AuthorityState,
     roster: Roster,
 ) -> TaskRequest:
+    """The authority's own policies decide, because a node could serve one with less privacy."""
+    policies = {job: state.select_job(job).policy for job in (DEFAULT_JOB, *state.jobs)}
+    policy = max(policy, policies.get(policy.job, policy), key=lambda item: item.serial)
+    policies[policy.job] = policy
     colluder_count = options.max_colluding_sites
     request = TaskRequest(
         federation_id=policy.federation_id,
@@ -122,14 +130,18 @@ def _create_request(
         else colluder_count,
         threat_model=policy.threat_model,
         min_roster_serial=roster.serial,
+        privacy=derive_task_privacy(options, policy, list(policies.values()), len(models)),
+        waives_privacy=options.is_exact,
     )
     if len(models) > MAX_MODEL_COUNT:
         raise ConfigurationError(f"model_count={len(models)}, expected at most {MAX_MODEL_COUNT}")
     if (size := len(encode(request))) > MAX_REQUEST_BYTES:
         raise ConfigurationError(
             f"the request has {size} bytes, expected at most {MAX_REQUEST_BYTES}; "
-            "shorten its configuration"
+            "shorten its configuration or its clip norms"
         )
+    if request.privacy is not None:
+        derive_private_layout(request)
     return decode(encode(request), TaskRequest)
 
 
@@ -155,11 +167,11 @@ async def submit_task(
         require_usable_group(roster)
     policy = verify_policy(client.directory.config.authority_key, status.signed_policy, client.job)
     with lock_authority(directory) as authority:
-        if authority.read_state().roster.serial > roster.serial:
+        if (state := authority.read_state()).roster.serial > roster.serial:
             raise ConfigurationError(
                 "the cluster lacks the newest roster; run `secagg authority sync` first"
             )
-        request = _create_request(name, models, config or {}, options, policy, roster)
+        request = _create_request(name, models, config or {}, options, policy, state, roster)
         signature = sign_payload(authority.signing_key, "task", encode(request))
     for blob, data in (files or {}).items():
         await client.upload_file(f"/v1/tasks/files/{blob.digest.hex()}", data)

@@ -11,7 +11,7 @@ from secagg.protocol.membership import Policy
 from secagg.protocol.privacy.spending import get_upload_rho, is_budget_spent
 
 REQUIRED_KEYS = ("dp_clip_norm", "dp_noise_multiplier", "dp_max_epsilon")
-PRIVACY_KEYS = (*REQUIRED_KEYS, "dp_delta", "dp_weight_cap")
+PRIVACY_KEYS = (*REQUIRED_KEYS, "dp_delta", "dp_weight_cap", "dp_evaluation_clip_norms")
 DEFAULT_DELTA = 1e-6
 _SIZE_LIMIT_KEYS = ("max_sample_count", "max_update_norm")
 
@@ -20,7 +20,13 @@ def add_privacy(policy: Policy, values: Mapping[str, Any]) -> Policy:
     """Return `policy` with the privacy keys of `values`. A value of None is not set."""
     fields = {key: values.get(key) for key in PRIVACY_KEYS}
     missing_keys = [key for key in REQUIRED_KEYS if fields[key] is None]
+    has_clip_norms = fields["dp_evaluation_clip_norms"] is not None
     if len(missing_keys) == len(REQUIRED_KEYS):
+        if has_clip_norms:
+            raise ConfigurationError(
+                f"dp_evaluation_clip_norms adds no noise without {', '.join(REQUIRED_KEYS)}; set "
+                "those too, or dp_evaluation_clip_norms=off"
+            )
         return replace(policy, **fields)
     if missing_keys:
         raise ConfigurationError(
@@ -31,6 +37,11 @@ def add_privacy(policy: Policy, values: Mapping[str, Any]) -> Policy:
         raise ConfigurationError(
             f"differential privacy excludes {keys[0]}, because a withdrawal would show the size of "
             f"a site's update. Set {keys[0]}=unlimited; dp_clip_norm limits every site"
+        )
+    if policy.evaluate_every and not (has_clip_norms or policy.evaluation_is_exact):
+        raise ConfigurationError(
+            "with differential privacy, evaluate_every also needs dp_evaluation_clip_norms, such "
+            "as wape=2e4/1e5,days=400, or evaluation_is_exact=true, which no epsilon covers"
         )
     delta = fields["dp_delta"] = fields["dp_delta"] or DEFAULT_DELTA
     policy = replace(policy, **fields, dp_max_rho=compute_max_rho(fields["dp_max_epsilon"], delta))

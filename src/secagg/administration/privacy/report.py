@@ -11,6 +11,7 @@ from secagg.administration.authority.policy import derive_policy
 from secagg.administration.privacy.accounting import compute_epsilon
 from secagg.administration.privacy.policy import DEFAULT_DELTA, REQUIRED_KEYS
 from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.tasks import list_task_records
 from secagg.errors import ConfigurationError
 from secagg.protocol.membership import Policy, Roster, verify_policy
 from secagg.protocol.privacy.scale import PrivateScale
@@ -30,7 +31,7 @@ class JobBudget:
 
 @dataclass(frozen=True)
 class PrivacyReport:
-    """The epsilons cover every private attempt of every job, and nothing else."""
+    """The epsilons cover every private attempt of every job and task, and nothing else."""
 
     delta: float
     attempt_count: int
@@ -39,6 +40,8 @@ class PrivacyReport:
     private_jobs: dict[str, JobBudget]
     other_jobs: list[str]
     """Their policies require no differential privacy now."""
+    exact_task_count: int
+    """The ended sums and evaluations without noise."""
     own_epsilon: float | None
     """By the count that the site of this directory keeps itself; None if it has none."""
 
@@ -97,7 +100,10 @@ async def build_privacy_report(client: ClusterClient) -> PrivacyReport:
         for job in status.job_names
     }
     private = {job: policy for job, policy in policies.items() if policy.is_private}
-    delta = min(filter(None, (item.dp_delta for item in private.values())), default=DEFAULT_DELTA)
+    task_privacies = [record.request.privacy for record in await list_task_records(client)]
+    deltas = [item.dp_delta for item in private.values()]
+    deltas += (item.delta for item in task_privacies if item)
+    delta = min(filter(None, deltas), default=DEFAULT_DELTA)
 
     def convert_rho(rho: float) -> float:
         return compute_epsilon(rho, delta) if rho else 0.0
@@ -115,6 +121,7 @@ async def build_privacy_report(client: ClusterClient) -> PrivacyReport:
         organization_epsilons={name: convert_rho(rho) for name, rho in organization_rhos.items()},
         private_jobs={job: _describe_budget(item, enrolled_rhos) for job, item in private.items()},
         other_jobs=[job for job in policies if job not in private],
+        exact_task_count=task_privacies.count(None),
         own_epsilon=convert_rho(own.rho) if own.upload_count else None,
     )
 

@@ -5,8 +5,7 @@ from datetime import UTC, datetime
 
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.tasks import TaskResult, list_task_records, load_task_result
-from secagg.protocol.evaluation import MetricValue, compute_metrics
-from secagg.protocol.task_values import decode_sums
+from secagg.protocol.evaluation import MetricValue, compute_metric_deviations, compute_metrics
 from secagg.protocol.tasks.records import TaskRecord
 
 
@@ -21,6 +20,8 @@ class ModelMetrics:
     """The BLAKE3 digest of the model's trained part."""
     metrics: dict[str, MetricValue]
     """A ratio whose denominator is 0 is None. An array is a list."""
+    noise_deviations: dict[str, MetricValue] | None = None
+    """The standard deviation of each metric's noise. None if the metrics are exact."""
 
 
 @dataclass(frozen=True)
@@ -41,7 +42,7 @@ class Evaluation:
 def describe_evaluation(record: TaskRecord, result: TaskResult | None) -> Evaluation:
     """`result` is None if the task has failed."""
     request = record.request
-    sums = decode_sums(result.layout, result.total) if result else {}
+    sums, deviations = (result.sums, result.noise_deviations) if result else ({}, None)
     return Evaluation(
         task_id=request.task_id.hex(),
         job=request.job,
@@ -53,7 +54,10 @@ def describe_evaluation(record: TaskRecord, result: TaskResult | None) -> Evalua
                 job=item.job or request.job,
                 version=item.version,
                 digest=item.model.digest.hex(),
-                metrics=compute_metrics(sums, index),
+                metrics=compute_metrics(sums, index, deviations),
+                noise_deviations=compute_metric_deviations(sums, index, deviations)
+                if deviations
+                else None,
             )
             for index, item in enumerate(request.models)
         ],

@@ -28,7 +28,6 @@ from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import ConfigValue, TrainerConfig
 from secagg.protocol.tags import Tag
-from secagg.protocol.task_values import decode_sums
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.server_step import derive_average
 
@@ -58,6 +57,8 @@ class SumResult:
     sums: Arrays
     """float64 if any site's array was floating-point; otherwise exact integers."""
     site_ids: list[str]
+    noise_deviations: dict[str, float] | None = None
+    """By array: the standard deviation of the noise in each value. None if the sums are exact."""
 
 
 def _describe_version(manifest: Manifest, tags: dict[str, Tag]) -> VersionInfo:
@@ -192,15 +193,15 @@ class Client:
     ) -> SumResult:
         """Like `secagg sum`, so the directory must be the federation's, with the authority.
 
-        `options` are the fields of `TaskOptions`, such as `accepts_disclosure` and `sample_size`.
+        `options` are the fields of `TaskOptions`, such as `sample_size` and `dp_clip_norms`.
         """
         directory, values = FederationDirectory(self.directory), _convert_config(config)
         task_options = TaskOptions(**options)
         result = self._run_operation(
             lambda client: run_task(client, directory, task, config=values, options=task_options)
         )
-        sums = decode_sums(result.layout, result.total)
-        return SumResult(result.request.task_id.hex(), sums, result.site_ids)
+        task_id = result.request.task_id.hex()
+        return SumResult(task_id, result.sums, result.site_ids, result.noise_deviations)
 
     def evaluate(
         self,

@@ -1,13 +1,18 @@
 """Reads the records and the results of tasks. Both work without a quorum."""
 
 from dataclasses import dataclass
+from typing import Any
+
+from numpy.typing import NDArray
 
 from secagg.administration.queries.client import ClusterClient
 from secagg.errors import ConfigurationError, ProtocolError, SecaggError
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster
-from secagg.protocol.task_values import Layout
+from secagg.protocol.task_values import decode_sums
+from secagg.protocol.tasks.context import derive_task_policy
 from secagg.protocol.tasks.failures import describe_exclusions
+from secagg.protocol.tasks.privacy import decode_noisy_sums
 from secagg.protocol.tasks.records import (
     TaskExclusion,
     TaskRecord,
@@ -28,9 +33,9 @@ class TaskFailedError(SecaggError):
 @dataclass(frozen=True, repr=False)
 class TaskResult:
     record: TaskRecord
-    layout: Layout
-    total: bytes
-    """For `decode_sums`."""
+    sums: dict[str, NDArray[Any]]
+    noise_deviations: dict[str, float] | None
+    """By array: the standard deviation of the noise in each value. None if the sums are exact."""
     site_ids: list[str]
     """The sites in the sum, as the committee has certified them."""
     roster: Roster
@@ -109,4 +114,9 @@ async def load_task_result(client: ClusterClient, record: TaskRecord) -> TaskRes
     roster = await client.get_roster(evidence.roster_digest)
     authority_key = client.directory.config.authority_key
     site_ids = verify_task_evidence(authority_key, record, evidence, roster)
-    return TaskResult(record, evidence.layout, evidence.total, site_ids, roster)
+    if request.privacy is None:
+        sums = decode_sums(evidence.layout, evidence.total)
+        return TaskResult(record, sums, None, site_ids, roster)
+    policy = derive_task_policy(request, evidence.sample_size)
+    noisy = decode_noisy_sums(request, policy, evidence.total, len(site_ids))
+    return TaskResult(record, noisy.sums, noisy.deviations, site_ids, roster)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from secagg.coordinator.link_messages import MAX_LINK_MESSAGE_BYTES
 from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.coordinator.tasks.frames import RelayFrame
 from secagg.errors import ProtocolError
+from secagg.protocol.privacy.spending import SpendingRecord
 from secagg.protocol.tasks.leader import TaskLeader, TaskOutcome
 from secagg.protocol.tasks.messages import (
     TaskAcceptance,
@@ -73,11 +74,13 @@ class TaskDriver:
         links: ReplicaLinks,
         budget: MessageBudget,
         list_present_sites: Callable[[], Collection[int]],
+        commit_spending: Callable[[SpendingRecord], Awaitable[None]],
     ) -> None:
         self._leader = leader
         self._replica_links = links
         self._budget = budget
         self._list_present_sites = list_present_sites
+        self._commit_spending = commit_spending
         self._invitation = encode(TaskInvitation(leader.open_task.task))
         self._links: set[_Link] = set()
         self._sessions: dict[int, _Session] = {}
@@ -149,6 +152,9 @@ class TaskDriver:
         )
         for abort in leader.aborts[abort_count:]:
             logger.warning("an attempt of task %s aborted: %s", self.status.task_id, abort.cause)
+        if (attempt := leader.attempt) is not None and attempt.spending is not None:
+            await self._commit_spending(attempt.spending)
+            attempt.spending = None
         return outcome
 
     def _process_frame(self, link: _Link, frame: RelayFrame) -> None:

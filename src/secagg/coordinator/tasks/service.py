@@ -24,6 +24,7 @@ from secagg.coordinator.tasks.routing import find_open_task, parse_task_id
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.logs import warn_once
 from secagg.protocol.membership import verify_policy
+from secagg.protocol.privacy.spending import SpendingRecord
 from secagg.protocol.rounds.commands import require_unrevoked_key
 from secagg.protocol.rounds.state import ClusterState, get_version_key
 from secagg.protocol.rounds.transitions import Proposal
@@ -54,6 +55,13 @@ _WAIT_SECONDS = 1.0
 """Below every timeout on a client's path. The client repeats its request."""
 _EVALUATION_ROUND_COUNT = 2
 """The timeout of a scheduled evaluation, which includes a download between rounds' transfers."""
+
+
+class _CommitError(Exception):
+    """The term ends with `error`, and the next leader continues the task."""
+
+    def __init__(self, error: Exception) -> None:
+        self.error = error
 
 
 class TaskService:
@@ -240,6 +248,8 @@ class TaskService:
         try:
             try:
                 outcome = await self._drive_task(open_task)
+            except _CommitError as failure:
+                raise failure.error from None
             except Exception as error:  # Every successor would fail alike, and no round would run.
                 logger.exception("task %s failed", task_id_text)
                 outcome = TaskOutcome(None, f"the leader failed with {type(error).__name__}", 0, {})
@@ -262,10 +272,18 @@ class TaskService:
             answer_timeout_seconds=timeout_seconds,
             now=self._links.clock.get_time(),
         )
-        driver = TaskDriver(leader, self._links, self._budget, self._list_present_sites)
+        driver = TaskDriver(
+            leader, self._links, self._budget, self._list_present_sites, self._commit_spending
+        )
         self._drivers[open_task.task_id] = driver
         self._term.changed.notify()
         return await driver.run()
+
+    async def _commit_spending(self, record: SpendingRecord) -> None:
+        try:
+            await self._term.commit_records({record.key: encode(record)})
+        except Exception as error:
+            raise _CommitError(error) from None
 
     async def _record_outcome(self, open_task: OpenTask, outcome: TaskOutcome) -> None:
         evidence, get_time = outcome.evidence, self._links.clock.get_time

@@ -32,8 +32,10 @@ class PrivateScale:
     """Dropping them adds at most 2% to the variance of the noise."""
 
     @classmethod
-    def from_policy(cls, policy: Policy, parameter_count: int) -> Self | None:
-        """Return None unless the policy requires differential privacy."""
+    def from_policy(
+        cls, policy: Policy, parameter_count: int, sum_range: int = _WORD_RANGE
+    ) -> Self | None:
+        """Return None unless the policy requires differential privacy. `sum_range` is in steps."""
         if policy.dp_clip_norm is None or policy.dp_noise_multiplier is None:
             return None
         honest_count = policy.min_survivors - policy.max_colluding_sites
@@ -41,7 +43,7 @@ class PrivateScale:
         size = policy.sample_size
         # In clip norms: the updates, the noise, and the worst case of the dropped bits.
         max_sum = size + NOISE_DEVIATIONS * math.sqrt(size) * site_noise + size * site_noise / 4
-        sensitivity = int(_WORD_RANGE / max_sum)
+        sensitivity = int(sum_range / max_sum)
         deviation = site_noise * sensitivity
         # Rounding moves each value by at most half a step.
         rounding_norm = math.isqrt(parameter_count) // 2 + 1

@@ -19,10 +19,13 @@ class SpendingRecord(Document, frozen=True, kw_only=True):
     rho: float
     sites: bytes
     """Packed roster indexes. Each is charged, whether or not its upload arrived."""
+    task_run: bytes = b""
+    """The digest of a task's attempt, whose number is not unique. Empty for a round."""
 
     @property
     def key(self) -> str:
-        return f"{SPENDING_KEY_PREFIX}{self.job}/{self.attempt:020d}"
+        name = f"task-{self.task_run.hex()}" if self.task_run else f"{self.attempt:020d}"
+        return f"{SPENDING_KEY_PREFIX}{self.job}/{name}"
 
 
 def get_upload_rho(policy: Policy) -> float:

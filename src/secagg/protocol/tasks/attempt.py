@@ -23,6 +23,7 @@ from secagg.protocol.messages import (
     RevealRequest,
     SharesAnswer,
 )
+from secagg.protocol.privacy.spending import SpendingRecord, get_upload_rho
 from secagg.protocol.sharing.key_table import (
     create_shares_request,
     encode_key_table,
@@ -54,7 +55,7 @@ from secagg.protocol.tasks.messages import (
 from secagg.protocol.tasks.participant import SELF_MASK_KIND
 from secagg.protocol.tasks.records import TaskEvidence, decode_layout
 from secagg.protocol.tasks.uploads import UploadSum
-from secagg.protocol.wire import Flags, list_positions, pack_flags
+from secagg.protocol.wire import Flags, list_positions, pack_flags, pack_indexes
 
 
 class Step(StrEnum):
@@ -103,6 +104,8 @@ class TaskAttempt:
         """When the step began, or last got an answer."""
         self.due_positions = set(range(context.size))
         """The sites with a request that the caller has yet to send."""
+        self.spending: SpendingRecord | None = None
+        """Of a private task. The caller takes and commits it before it requests any upload."""
         self._descriptor = descriptor
         self._encoded_layout = encoded_layout
         self._data_size = get_encoded_size(decode_layout(encoded_layout))
@@ -249,6 +252,14 @@ class TaskAttempt:
                 self._mask_key_bundles[position] = answer.bundle
                 groups[self.context.group_labels[position]].append(position)
         self._uploads = UploadSum(self.context, self._data_size, groups.values())
+        if (context := self.context).policy.is_private:
+            self.spending = SpendingRecord(
+                job=context.request.job,
+                attempt=context.descriptor.attempt,
+                rho=get_upload_rho(context.policy),
+                sites=pack_indexes(context.sample[item] for item in self._mask_key_bundles),
+                task_run=context.digest,
+            )
         self._enter_step(Step.UPLOAD, (), now)
         self._admit_uploads(now)
         return None

@@ -1,6 +1,7 @@
 """The descriptor of one attempt at a task, and the sets whose sum that attempt may open."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import SampleContext
@@ -48,7 +49,7 @@ def derive_task_policy(request: TaskRequest, sample_size: int) -> Policy:
     min_survivors = max(
         request.min_sample_size, -(-2 * sample_size // 3), (sample_size + colluder_count) // 2 + 1
     )
-    return Policy(
+    policy = Policy(
         federation_id=request.federation_id,
         serial=0,
         genesis_digest=b"",
@@ -59,6 +60,15 @@ def derive_task_policy(request: TaskRequest, sample_size: int) -> Policy:
         min_organizations=request.min_organizations,
         threat_model=request.threat_model,
         job=request.job,
+    )
+    if (privacy := request.privacy) is None:
+        return policy
+    return replace(
+        policy,
+        dp_clip_norm=1.0,
+        dp_noise_multiplier=privacy.noise_multiplier,
+        dp_max_epsilon=privacy.max_epsilon,
+        dp_max_rho=privacy.max_rho,
     )
 
 

@@ -21,6 +21,8 @@ _DESCRIPTIONS = {
     TaskExclusion.REFUSED_REQUEST: "refusing a request",
     TaskExclusion.INVALID_ANSWER: "with an invalid answer",
     TaskExclusion.FAULT_ISOLATION: "omitted after corrupt sums",
+    TaskExclusion.PRIVACY_BUDGET: "without privacy budget for another upload",
+    TaskExclusion.REQUIRES_NOISE: "refusing an exact sum, because they have a privacy budget",
 }
 _LOGGED_AT_SITE = {
     TaskExclusion.FUNCTION_FAILED,
@@ -73,6 +75,12 @@ def describe_failure(
     if TaskExclusion.NOT_OFFERED in exclusions:
         option = "--evaluator " if request.is_evaluation else f"--task {request.name}="
         lines.append(f"A site takes part with `secagg site run ... {option}MODULE:FUNCTION`.")
+    if TaskExclusion.PRIVACY_BUDGET in exclusions:
+        lines.append("See `secagg privacy report`. A larger noise multiplier costs less budget.")
+    if TaskExclusion.REQUIRES_NOISE in exclusions:
+        noise_option = "dp_evaluation_clip_norms" if is_scheduled else "--dp-clip-norm"
+        option = "evaluation_is_exact=true" if is_scheduled else "--exact"
+        lines.append(f"Add noise with {noise_option}, or sign {option}, which no epsilon covers.")
     if _LOGGED_AT_SITE.intersection(exclusions):
         lines.append("Each site's log has the cause of its withdrawal.")
     if {TaskExclusion.NO_GROUP, TaskExclusion.INCOMPLETE_GROUP}.intersection(exclusions):

@@ -20,6 +20,7 @@ from secagg.protocol.task_values import EncodedValues
 from secagg.protocol.tasks.context import TaskContext
 from secagg.protocol.tasks.masking import PART_BYTES, create_upload_hasher, mask_data
 from secagg.protocol.tasks.messages import PartAnswer, PartRequest, RunAnswer, RunRequest
+from secagg.protocol.tasks.privacy import ClippedValues, encode_noisy_values
 from secagg.protocol.wire import compute_digest, encode
 
 SELF_MASK_KIND = ShareKind.TRAILER_MASK
@@ -34,11 +35,13 @@ class TaskParticipant(MaskingSite):
         context: TaskContext,
         position: int,
         identity_key: Ed25519PrivateKey,
-        values: EncodedValues,
+        values: EncodedValues | ClippedValues,
         verify: SignatureVerifier = verify_signature,
     ) -> None:
         if context.descriptor.layout_digest != compute_digest(encode(values.layout)):
             raise ProtocolError("the descriptor names another layout than this site's")
+        if context.policy.is_private != isinstance(values, ClippedValues):
+            raise ProtocolError("the values must be clipped if and only if the task is private")
         super().__init__(context, position, identity_key, verify)
         self._values = values
         self._participants: bytes | None = None
@@ -80,7 +83,9 @@ class TaskParticipant(MaskingSite):
     def _create_upload(self, participants: bytes) -> None:
         context, secret = self.context, os.urandom(SECRET_BYTES)
         seeds = self._derive_mask_seeds(context.unpack(participants), secret)
-        upload = mask_data(self._values.data, seeds)
+        if isinstance(values := self._values, ClippedValues):
+            values = encode_noisy_values(values, context.policy)
+        upload = mask_data(values.data, seeds)
         binding = get_self_mask_binding(participants, context.descriptor.layout_digest)
         bundle = create_bundle(
             context, SELF_MASK_KIND, self.position, secret, self._member_secrets, binding

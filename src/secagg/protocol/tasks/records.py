@@ -15,8 +15,17 @@ from secagg.protocol.manifest import Certificate, Statement
 from secagg.protocol.membership import Roster
 from secagg.protocol.task_values import Layout, get_encoded_size, validate_layout
 from secagg.protocol.tasks.context import TaskContext, TaskDescriptor
+from secagg.protocol.tasks.privacy import derive_private_layout
 from secagg.protocol.tasks.request import AuthorizedTask, TaskRequest, verify_task
-from secagg.protocol.wire import Count, Digest, Document, compute_digest, decode, encode
+from secagg.protocol.wire import (
+    Count,
+    Digest,
+    Document,
+    compute_digest,
+    decode,
+    encode,
+    unpack_indexes,
+)
 
 _RESULT_PART_BYTES = 256 * 2**10
 _MAX_RESULT_BYTES = 16 * 2**20
@@ -46,6 +55,10 @@ class TaskExclusion(StrEnum):
     INVALID_ANSWER = "invalid_answer"
     FAULT_ISOLATION = "fault_isolation"
     """Sums kept failing their checksum, so each further attempt omitted other sites."""
+    PRIVACY_BUDGET = "privacy_budget"
+    """Another upload would exceed the request's budget."""
+    REQUIRES_NOISE = "requires_noise"
+    """It has spent part of a privacy budget, and the request has neither noise nor a waiver."""
 
 
 class TaskEvidence(Document, frozen=True, kw_only=True):
@@ -61,6 +74,10 @@ class TaskEvidence(Document, frozen=True, kw_only=True):
     @property
     def roster_digest(self) -> bytes:
         return decode(self.descriptor, TaskDescriptor).roster_digest
+
+    @property
+    def sample_size(self) -> int:
+        return len(unpack_indexes(decode(self.descriptor, TaskDescriptor).sample))
 
     @cached_property
     def layout(self) -> Layout:
@@ -151,6 +168,8 @@ def verify_task_evidence(
     verify_certificate(context, statement, evidence.certificate)
     if compute_digest(evidence.encoded_layout) != context.descriptor.layout_digest:
         raise ProtocolError("the result's layout is not the certified one")
+    if record.request.privacy and evidence.layout != derive_private_layout(record.request):
+        raise ProtocolError("the result's layout is not that of the signed clip norms")
     if len(evidence.total) != (size := get_encoded_size(evidence.layout)):
         raise ProtocolError(f"the result has {len(evidence.total)} bytes, expected {size}")
     positions = context.list_positions(statement.survivors)

@@ -7,7 +7,7 @@ request for each due version follows.
 import math
 import re
 from functools import cached_property
-from typing import Annotated
+from typing import Annotated, Self
 
 import msgspec
 
@@ -17,6 +17,7 @@ from secagg.protocol.jobs import JobName
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Policy, TrainerConfig, verify_policy
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, ThreatModel
+from secagg.protocol.privacy.clip_norms import ClipNorm, parse_clip_norms
 from secagg.protocol.signatures import verify_signature
 from secagg.protocol.wire import (
     BlobRef,
@@ -60,6 +61,28 @@ class TaskModel(Document, frozen=True):
     """Whose version or frozen part this is, if not of the request's job."""
 
 
+class TaskPrivacy(Document, frozen=True, kw_only=True):
+    """A task's differential privacy; see `privacy.py`. The numbers are like a policy's `dp_*`."""
+
+    clip_norms: tuple[ClipNorm, ...]
+    noise_multiplier: float
+    max_epsilon: float
+    delta: float | None
+    max_rho: float
+
+    @classmethod
+    def from_policy(cls, policy: Policy, clip_norms: tuple[ClipNorm, ...]) -> Self:
+        if policy.dp_noise_multiplier is None or policy.dp_max_epsilon is None:
+            raise ProtocolError("the policy does not require differential privacy")
+        return cls(
+            clip_norms=clip_norms,
+            noise_multiplier=policy.dp_noise_multiplier,
+            max_epsilon=policy.dp_max_epsilon,
+            delta=policy.dp_delta,
+            max_rho=policy.dp_max_rho,
+        )
+
+
 class TaskRequest(Document, frozen=True, kw_only=True):
     federation_id: str
     task_id: TaskId
@@ -80,6 +103,9 @@ class TaskRequest(Document, frozen=True, kw_only=True):
     max_colluding_sites: SiteCount
     threat_model: ThreatModel
     min_roster_serial: Count = 0
+    privacy: TaskPrivacy | None = None
+    waives_privacy: bool = False
+    """Whether sites that have spent part of a privacy budget take part without noise."""
 
     @property
     def is_evaluation(self) -> bool:
@@ -155,6 +181,13 @@ def create_scheduled_request(
 def _derive_request(
     policy: Policy, task_id: bytes, model: TaskModel, timeout_seconds: float
 ) -> TaskRequest:
+    privacy = None
+    if policy.is_private and not policy.evaluation_is_exact:
+        if policy.dp_evaluation_clip_norms is None:
+            raise ProtocolError(
+                "a private policy without dp_evaluation_clip_norms evaluates nothing"
+            )
+        privacy = TaskPrivacy.from_policy(policy, parse_clip_norms(policy.dp_evaluation_clip_norms))
     return TaskRequest(
         federation_id=policy.federation_id,
         task_id=task_id,
@@ -170,6 +203,8 @@ def _derive_request(
         min_organizations=policy.min_organizations,
         max_colluding_sites=policy.max_colluding_sites,
         threat_model=policy.threat_model,
+        privacy=privacy,
+        waives_privacy=policy.evaluation_is_exact,
     )
 
 

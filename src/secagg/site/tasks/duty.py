@@ -16,8 +16,13 @@ from secagg.protocol.chain import verify_link
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import ConfirmRequest, RevealRequest, WithdrawalReason
-from secagg.protocol.task_values import EncodedValues, describe_layout_difference
-from secagg.protocol.tasks.context import MAX_ATTEMPT_COUNT, TaskContext, TaskDescriptor
+from secagg.protocol.task_values import EncodedValues, describe_layout_difference, get_encoded_size
+from secagg.protocol.tasks.context import (
+    MAX_ATTEMPT_COUNT,
+    TaskContext,
+    TaskDescriptor,
+    derive_task_policy,
+)
 from secagg.protocol.tasks.masking import PART_BYTES, get_masked_size
 from secagg.protocol.tasks.messages import (
     ComputeRequest,
@@ -33,10 +38,17 @@ from secagg.protocol.tasks.messages import (
     TaskWithdrawal,
 )
 from secagg.protocol.tasks.participant import TaskParticipant
+from secagg.protocol.tasks.privacy import ClippedValues, clip_values
 from secagg.protocol.tasks.records import TaskExclusion, decode_layout
-from secagg.protocol.tasks.request import AuthorizedTask, create_scheduled_request, verify_task
+from secagg.protocol.tasks.request import (
+    AuthorizedTask,
+    TaskRequest,
+    create_scheduled_request,
+    verify_task,
+)
 from secagg.protocol.wire import compute_digest, decode, encode
 from secagg.site.rounds.audit import AuditLog
+from secagg.site.rounds.privacy_budget import BudgetSpentError, PrivacyBudget
 from secagg.site.rounds.revoked_keys import reject_revoked_keys
 from secagg.site.tasks.guard import RepeatedTaskError, TaskGuard
 from secagg.site.tasks.interface import JobAccess, TaskCall, TaskFunctions
@@ -47,6 +59,10 @@ logger = logging.getLogger(__name__)
 MAX_REQUEST_AGE_SECONDS = 86_400.0
 """Beyond its timeout. This also refuses a request that the coordinator has withheld until now."""
 _MAX_PAGE_SIZE = 1000
+_REFUSAL_REASONS: dict[type[Exception], TaskExclusion] = {
+    RepeatedTaskError: TaskExclusion.RESTARTED,
+    BudgetSpentError: TaskExclusion.PRIVACY_BUDGET,
+}
 
 
 @dataclass(frozen=True)
@@ -75,7 +91,7 @@ class TaskDuty:
 
     def __init__(self, services: TaskServices, task_id: bytes) -> None:
         self.task_id = task_id
-        self.values: EncodedValues | None = None
+        self.values: EncodedValues | ClippedValues | None = None
         """Every attempt sums these, so two sums cannot show how they have changed."""
         self._services = services
         self._config = services.directory.config
@@ -85,6 +101,8 @@ class TaskDuty:
         self._withdrawal: TaskWithdrawal | None = None
         self._joined_descriptors: list[bytes] = []
         self._participant: TaskParticipant | None = None
+        self._charged_run = b""
+        """The latest attempt whose private upload the site's budget has counted."""
         self._recorded_events: set[str] = set()
         """Of the current attempt."""
 
@@ -101,15 +119,15 @@ class TaskDuty:
                 self._withdraw(error.reason)
             except (SecaggError, OSError) as error:
                 logger.error("site %s refuses task %s: %s", self._config.name, self.name, error)
-                is_repeated = isinstance(error, RepeatedTaskError)
-                self._withdraw(
-                    TaskExclusion.RESTARTED if is_repeated else TaskExclusion.REFUSED_REQUEST
-                )
+                self._withdraw(_REFUSAL_REASONS.get(type(error), TaskExclusion.REFUSED_REQUEST))
         return self._withdrawal
 
     async def wait_for_idle_uplink(self) -> None:
         """Each part of a large upload yields to the uploads of rounds."""
-        if self.values and (size := get_masked_size(len(self.values.data))) > PART_BYTES:
+        if (
+            self.values
+            and (size := get_masked_size(get_encoded_size(self.values.layout))) > PART_BYTES
+        ):
             await self._job.link.upload.wait_for_turn(size, is_background=True)
 
     def _withdraw(self, reason: TaskExclusion) -> None:
@@ -164,9 +182,26 @@ class TaskDuty:
             raise _DeclinedTaskError(TaskExclusion.NOT_OFFERED)
         if not self._job.link.clock.is_open:
             raise _DeclinedTaskError(TaskExclusion.UNAVAILABLE)
+        self._require_budget(request)
         self._task = task
 
-    async def _compute_values(self, task: AuthorizedTask) -> EncodedValues:
+    def _require_budget(self, request: TaskRequest) -> None:
+        """Exact sums would void the guarantee for which the site has counted its uploads."""
+        if request.waives_privacy and request.privacy is None:
+            return
+        budget = PrivacyBudget(self._services.directory.data_directory)
+        if request.privacy is not None:
+            budget.require_budget(derive_task_policy(request, request.min_sample_size))
+        elif budget.spending.upload_count:
+            logger.error(
+                "site %s refuses task %s: it has made private uploads, and the request has neither "
+                "noise nor the authority's waiver",
+                self._config.name,
+                request.name,
+            )
+            raise _DeclinedTaskError(TaskExclusion.REQUIRES_NOISE)
+
+    async def _compute_values(self, task: AuthorizedTask) -> EncodedValues | ClippedValues:
         request, functions = task.request, self._services.functions
         assert functions is not None  # The task would not have been accepted.
         # With a deadline of its choice, a coordinator could leave only one site time for its data.
@@ -176,25 +211,48 @@ class TaskDuty:
             async with asyncio.timeout(timeout_seconds):
                 await (self._claim_evaluation if task.signed_policy else self._claim_task)(task)
                 await self._record_event(
-                    "task_compute", accepts_disclosure=request.accepts_disclosure
+                    "task_compute",
+                    accepts_disclosure=request.accepts_disclosure,
+                    waives_privacy=request.waives_privacy,
+                    noise_multiplier=request.privacy.noise_multiplier if request.privacy else None,
                 )
                 logger.info("running task %s (%s)", request.name, self.task_id.hex())
-                return await self._call_function(functions, call)
+                values = await self._call_function(functions, call)
         except TimeoutError:
             logger.error("task %s has no result after %.1f s", request.name, timeout_seconds)
             raise _DeclinedTaskError(TaskExclusion.TIMED_OUT) from None
+        if values is not None and request.privacy is None:
+            return values
+        clipped = await asyncio.to_thread(clip_values, request, values)
+        if values is not None and clipped.missing_arrays:
+            logger.error(
+                "task %s gets zeros for arrays that the function did not return in this shape: %s",
+                request.name,
+                ", ".join(f"{item.name} {item.shape}" for item in clipped.missing_arrays[:10]),
+            )
+        return clipped
 
-    async def _call_function(self, functions: TaskFunctions, call: TaskCall) -> EncodedValues:
+    async def _call_function(
+        self, functions: TaskFunctions, call: TaskCall
+    ) -> EncodedValues | None:
+        """Return None if a private task's function fails, because a withdrawal would show that."""
         try:
             return await functions.compute_values(call)
         except (SecaggError, OSError) as error:
-            logger.error(
-                "withdrawing from task %s: %s", call.request.name, error, exc_info=error.__cause__
-            )
             has_timed_out = (
                 isinstance(error, TrainerError)
                 and error.reason is WithdrawalReason.TRAINING_TIMED_OUT
             )
+            hides_failure = call.request.privacy is not None and not has_timed_out
+            logger.error(
+                "%s task %s: %s",
+                "contributing only noise to" if hides_failure else "withdrawing from",
+                call.request.name,
+                error,
+                exc_info=error.__cause__,
+            )
+            if hides_failure:
+                return None
             reason = TaskExclusion.TIMED_OUT if has_timed_out else TaskExclusion.FUNCTION_FAILED
             raise _DeclinedTaskError(reason) from None
 
@@ -243,13 +301,14 @@ class TaskDuty:
         return page[0]
 
     async def _join_attempt(
-        self, task: AuthorizedTask, values: EncodedValues, descriptor: bytes
+        self, task: AuthorizedTask, values: EncodedValues | ClippedValues, descriptor: bytes
     ) -> TaskParticipant:
         """Only this process has claimed the task, so its memory records every joined attempt."""
         if descriptor in self._joined_descriptors:
             raise ProtocolError("this site has already left this attempt")
         if len(self._joined_descriptors) >= MAX_ATTEMPT_COUNT:
             raise ProtocolError(f"the task has had the maximum of {MAX_ATTEMPT_COUNT} attempts")
+        self._require_budget(task.request)
         self._joined_descriptors.append(descriptor)
         self._recorded_events.clear()
         services, versions = self._services, self._job.versions
@@ -282,6 +341,7 @@ class TaskDuty:
         run = request.run.hex()
         match request:
             case PartRequest():
+                await self._charge_upload(participant.context)
                 await self._record_event("task_upload", run=run, participants=request.participants)
             case ConfirmRequest():
                 await self._record_event(
@@ -292,6 +352,13 @@ class TaskDuty:
                     "task_reveal", run=run, survivors=request.statement.survivors
                 )
         return answer
+
+    async def _charge_upload(self, context: TaskContext) -> None:
+        """Each attempt's upload has new noise, so each is counted before its first part leaves."""
+        if context.policy.is_private and self._charged_run != context.digest:
+            budget = PrivacyBudget(self._services.directory.data_directory)
+            await asyncio.to_thread(budget.charge_upload, context.policy)
+            self._charged_run = context.digest
 
     async def _record_event(self, event: str, **details: object) -> None:
         if event not in self._recorded_events:

@@ -6,6 +6,7 @@ from collections.abc import Collection
 
 from secagg.configuration import ClientDirectory
 from secagg.protocol.evaluation import join_model_metrics
+from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.task_values import EncodedValues
 from secagg.protocol.tasks.request import TaskModel, TaskRequest
 from secagg.site.processes.function_client import SiteFunctions
@@ -15,6 +16,7 @@ from secagg.site.training import TrainContext, TrainerError
 
 _BUDGET_FRACTION = 0.5
 """Of the task's timeout. The rest is for imports and downloads."""
+_TIMED_OUT = WithdrawalReason.TRAINING_TIMED_OUT
 
 
 class ProcessFunctions:
@@ -43,7 +45,16 @@ class ProcessFunctions:
             )
         async with self._evaluation_locks[request.job]:
             models = EvaluationModels(call.job, self._directory.get_job_directory(request.job))
-            results = [await self._evaluate_model(call, models, item) for item in request.models]
+            results, errors = [], []
+            for item in request.models:
+                try:
+                    results.append(await self._evaluate_model(call, models, item))
+                except TrainerError as error:
+                    if request.privacy is None or error.reason is _TIMED_OUT:
+                        raise
+                    errors.append(error)  # An omitted download would show the failure.
+        if errors:
+            raise errors[0]
         return await asyncio.to_thread(join_model_metrics, results)
 
     async def _evaluate_model(

@@ -1,0 +1,172 @@
+"""A private task's clipping and noise, in memory and with seeded noise."""
+
+import math
+import random
+import types
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from secagg.errors import ConfigurationError
+from secagg.protocol.evaluation import (
+    Ratio,
+    compute_metric_deviations,
+    compute_metrics,
+    encode_metrics,
+    join_model_metrics,
+)
+from secagg.protocol.messages import RevealRequest
+from secagg.protocol.privacy.clip_norms import ClipNorm, parse_clip_norms
+from secagg.protocol.task_values import decode_sums, encode_values
+from secagg.protocol.tasks import privacy
+from secagg.protocol.tasks.context import derive_task_policy
+from secagg.protocol.tasks.messages import PartRequest
+from secagg.protocol.tasks.privacy import clip_values, decode_noisy_sums, encode_noisy_values
+from secagg.protocol.tasks.request import TaskModel
+from secagg.protocol.wire import create_blob_ref
+from tests.protocol.memory_task import MemoryTask, create_privacy, create_request
+
+VALUE_COUNT = 20_000
+MODELS = (TaskModel("1", 1, create_blob_ref(1, b"")),) * 2
+
+
+@pytest.fixture(autouse=True)
+def seed_noise(monkeypatch):
+    monkeypatch.setattr(privacy, "os", types.SimpleNamespace(urandom=random.Random(0).randbytes))
+
+
+def add_uploads(request, sample_size, inputs):
+    policy = derive_task_policy(request, sample_size)
+    uploads = [encode_noisy_values(clip_values(request, item), policy).data for item in inputs]
+    total = sum(int.from_bytes(item, "little", signed=True) for item in uploads)
+    data = total.to_bytes(len(uploads[0]), "little", signed=True)
+    return decode_noisy_sums(request, policy, data, len(inputs))
+
+
+def test_clip_norms_are_parsed():
+    assert parse_clip_norms("wape = 2e4/1e5, by day[7x2]=3") == (
+        ClipNorm("by day", (7, 2), (3.0,)),
+        ClipNorm("wape", (), (2e4, 1e5)),
+    )
+
+
+@pytest.mark.parametrize(
+    "text", ["", "a", "=1", "a=0", "a=-1", "a=nan", "a=inf", "a=1/2/3", "a[0]=1", "a=1,a=2", "\0=1"]
+)
+def test_invalid_clip_norms_are_refused(text):
+    with pytest.raises(ConfigurationError, match="expected items such as days=400"):
+        parse_clip_norms(text)
+
+
+MAGNITUDES = st.floats(1e-50, 1e50) | st.integers(0, 10**49) | st.just(0.0)
+NUMBERS = MAGNITUDES | MAGNITUDES.map(lambda value: -value)
+ARRAYS = NUMBERS | st.lists(NUMBERS, max_size=4)
+
+
+@settings(max_examples=300, deadline=None, derandomize=True)
+@given(
+    st.none() | st.dictionaries(st.sampled_from("abc"), ARRAYS, min_size=1),
+    st.floats(1e-30, 1e30),
+    st.sampled_from([3, 600, 65_535]),
+    st.sampled_from([0.1, 100.0]),
+)
+def test_every_result_gives_the_signed_layout_within_the_sensitivity(
+    result, norm, size, multiplier
+):
+    request = create_request(privacy=create_privacy(f"a={norm},b[3]=1", multiplier))
+
+    clipped = clip_values(request, result and encode_values(result))
+    upload = encode_noisy_values(clipped, derive_task_policy(request, size))
+
+    assert sum(np.square(array).sum() for array in clipped.arrays.values()) <= 1 + 1e-15
+    assert upload.layout == encode_values({"a": 0, "b": [0, 0, 0]}).layout
+    assert {array.dtype.kind for array in decode_sums(*upload).values()} == {"i"}
+
+
+@pytest.mark.parametrize(("sample_size", "colluder_count"), [(3, 0), (3, 1), (12, 4), (45, 0)])
+def test_fewest_honest_survivors_supply_the_signed_noise(sample_size, colluder_count):
+    """Two arrays share the budget, so each has sqrt(2) times the noise multiplier."""
+    request = create_request(
+        privacy=create_privacy(f"a[{VALUE_COUNT}]=50,b=1", 2.0), max_colluding_sites=colluder_count
+    )
+    policy = derive_task_policy(request, sample_size)
+    honest_count = policy.min_survivors - policy.max_colluding_sites
+
+    noisy = add_uploads(request, sample_size, [None] * honest_count)
+
+    expected = 2.0 * 50 * math.sqrt(2)
+    assert expected <= noisy.deviations["a"] < 1.0001 * expected
+    assert noisy.sums["a"].std() == pytest.approx(expected, rel=0.02)
+    assert noisy.deviations["b"] == pytest.approx(noisy.deviations["a"] / 50)
+
+
+def test_each_metric_is_clipped_by_itself_and_a_ratio_keeps_its_value():
+    request = create_request(privacy=create_privacy("days=10,wape[2]=5/100"), models=MODELS)
+    results = [
+        encode_metrics({"days": 4, "wape": Ratio([30, 40], 10), "secret": 1}),
+        encode_metrics({"days": -1e40, "wape": Ratio([1, 2, 3], 10)}),
+    ]
+
+    clipped = clip_values(request, join_model_metrics(results))
+
+    arrays = {
+        name: (array * math.sqrt(6)).round(9).tolist() for name, array in clipped.arrays.items()
+    }
+    assert arrays == {
+        "00/sum/days": 0.4,
+        "00/numerator/wape": [0.6, 0.8],
+        "00/denominator/wape": [0.01, 0.01],
+        "01/sum/days": -1.0,
+        "01/numerator/wape": [0.0, 0.0],
+        "01/denominator/wape": [0.0, 0.0],
+    }
+    assert [item.name for item in clipped.missing_arrays] == [
+        "01/numerator/wape",
+        "01/denominator/wape",
+    ]
+
+
+def test_ratio_has_its_stated_deviation_or_is_undefined():
+    request = create_request(
+        privacy=create_privacy("empty=1/1,wape[2000]=1400/4500", 0.1), models=MODELS[:1]
+    )
+    result = {"wape": Ratio(np.full(2000, 30), 100), "empty": Ratio(0, 0)}
+
+    noisy = add_uploads(request, 150, [join_model_metrics([encode_metrics(result)])] * 150)
+
+    metrics = compute_metrics(noisy.sums, 0, noisy.deviations)
+    deviations = compute_metric_deviations(noisy.sums, 0, noisy.deviations)
+    assert metrics["empty"] is deviations["empty"] is None
+    assert np.mean(metrics["wape"]) == pytest.approx(0.3, rel=0.03)
+    assert np.std(metrics["wape"]) == pytest.approx(np.mean(deviations["wape"]), rel=0.06)
+
+
+def test_sum_has_its_stated_deviation_after_a_dropout_and_a_failover():
+    task = MemoryTask(12, privacy=create_privacy(f"values[{VALUE_COUNT}]=200", 0.1))
+    generator = np.random.default_rng(0)
+    task.arrays = [{"values": generator.normal(size=VALUE_COUNT) * index} for index in range(12)]
+    request_types = set()
+
+    def drop_site(index, request, answer):
+        request_types.add(type(request))
+        if index == 0 and task.epoch == 2 and isinstance(request, PartRequest):
+            return task.present_sites.discard(0)
+        return None if isinstance(request, RevealRequest) and task.epoch == 1 else answer
+
+    task.intercept_answer = drop_site
+    while RevealRequest not in request_types:
+        task.run_step()
+    task.replace_leader()
+    outcome = task.run()
+
+    request, survivors = task.task.request, set(range(12)) - task.find_group(0)
+    policy = derive_task_policy(request, outcome.evidence.sample_size)
+    noisy = decode_noisy_sums(request, policy, outcome.evidence.total, outcome.site_count)
+    inputs = [task.arrays[index]["values"] for index in survivors]
+    noise = noisy.sums["values"] - sum(item / max(1, np.linalg.norm(item) / 200) for item in inputs)
+    assert (outcome.evidence.sample_size, outcome.site_count) == (12, 9)
+    assert noisy.deviations["values"] == pytest.approx(0.1 * 200 * math.sqrt(9 / 8))
+    assert noise.std() == pytest.approx(noisy.deviations["values"], rel=0.02)
+    assert abs(noise.mean()) < 4 * noise.std() / math.sqrt(VALUE_COUNT)
