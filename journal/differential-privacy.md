@@ -37,25 +37,4 @@ One site's deviation is about 179,000 z steps. The term tau of the paper's theor
   The price is that the operator cannot see such a site. A retry also no longer trains again after an update of zeros, because its delay answered the guarantee's own question.
 - No tensor is kept positive. A rule from the base's signs would silently stop a scalar that must cross zero.
 
-## Not built
-
-Noise for tasks and evaluations.
-
-## Cost in accuracy, and the accounting
-
-`python -m benchmarks.privacy_cost error` trains a small dense forecaster on synthetic data for 60 rounds, with the
-noise of the main job and three seeds. The loss is relative to the exact weighted average.
-
-| `dp_noise_multiplier` | Epsilon of an average site, at delta 1e-6 | Held-out loss |
-| --- | --- | --- |
-| 2 | 11.2 | +1.3% to +1.4% |
-| 4 | 5.0 | +3.7% to +4.7% |
-| 8 | 2.3 | +11% to +16% |
-| 16 | 1.1 | +46% to +204% |
-
-That model has 19,000 parameters, and a larger one or a smaller sample loses more. With 600 sites and a multiplier of 1
-or more, an upload takes at most 16 bits a value. At 20M values, clipping and noise take a site about 0.5 core-seconds
-(`privacy_cost upload`).
-
-The accounting is zero-concentrated differential privacy, converted by `dp-accounting`. Samples are public, so it claims
-nothing for sampling. It treats the sampler as exact, whose probabilities have a relative error below 2^-40.
+[Sums and evaluations](task-privacy.md) use the same mechanism.
