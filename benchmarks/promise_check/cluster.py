@@ -1,8 +1,10 @@
 """Three replicas in network namespaces, and their faults. It needs a private PID namespace."""
 
 import contextlib
+import json
 import os
 import random
+import secrets
 import shutil
 import signal
 import subprocess
@@ -20,6 +22,7 @@ ADDRESSES = {name: f"192.0.2.{name[-1]}" for name in REPLICAS} | {
 UNUSED_MAC_ADDRESS = "02:00:00:00:00:99"
 SLOW_SITE_MEGABITS = 1.6
 TIMEOUT_SECONDS = 90
+BUCKET_PORTS = {"east": 9000, "west": 9001}
 
 
 def run_command(command):
@@ -34,9 +37,12 @@ def wait_until(predicate, description):
         time.sleep(0.2)
 
 
-def start_process(command, log_path):
+def start_process(command, log_path, environment=None):
+    """Linux's autogroups divide the CPU by session, so sites in one would starve the replicas."""
     with Path(log_path).open("a") as log:
-        return subprocess.Popen(command, stdout=log, stderr=log)
+        return subprocess.Popen(
+            command, stdout=log, stderr=log, env=environment, start_new_session=True
+        )
 
 
 def get_namespace(pid):
@@ -47,6 +53,14 @@ def get_namespace(pid):
 
 def get_data_directory(name):
     return Path(f"federation/coordinators/{name}/data")
+
+
+def list_descendants(pid):
+    pids = []
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{pid}/task").glob("*/children"):
+            pids += map(int, path.read_text().split())
+    return pids + [descendant for child in pids for descendant in list_descendants(child)]
 
 
 def signal_processes(pids, signal_number):
@@ -69,6 +83,7 @@ class Cluster:
     def __init__(self, seed, delay_milliseconds):
         self.generator = random.Random(f"cluster {seed}")
         self.supervisors = {}  # Only those that no fault has killed.
+        self.bucket_servers, self.site_recorders = {}, {}
         self.holder_pids = {"clients": os.getpid()}
         run_command("ip link set lo up")
         run_command("ip link add eth0 type bridge")
@@ -107,6 +122,38 @@ class Cluster:
         burst = "16kb" if name == "slow-site" else "256kb"
         limits = f"rate {megabits}mbit burst {burst} latency 50ms"
         self.run_on(name, f"tc qdisc replace dev eth0 root tbf {limits}")
+
+    def start_bucket_servers(self):
+        """Start two MinIO servers beside the clients, and write each replica's archive.json."""
+        destinations = []
+        for name, port in BUCKET_PORTS.items():
+            directory = Path(f"buckets/{name}").absolute()
+            (directory / "data/versions").mkdir(parents=True)
+            address, password = f"{ADDRESSES['clients']}:{port}", secrets.token_hex(16)
+            environment = {
+                "HOME": str(directory),
+                "MINIO_ROOT_USER": name,
+                "MINIO_ROOT_PASSWORD": password,
+                "MINIO_CI_CD": "on",
+                "GOMAXPROCS": "2",
+                **{f"MINIO_{key}": "off" for key in ("UPDATE", "CALLHOME_ENABLE", "BROWSER")},
+            }
+            command = [shutil.which("minio"), "server", "--address", address, directory / "data"]
+            self.bucket_servers[name] = start_process(command, f"{name}.log", environment)
+            destinations.append(
+                {
+                    "name": name,
+                    "endpoint": f"http://{address}",
+                    "allow_http": True,
+                    "bucket": "versions",
+                    "access_key_id": name,
+                    "secret_access_key": password,
+                }
+            )
+        for name in REPLICAS:
+            path = get_data_directory(name).with_name("archive.json")
+            path.touch(0o600)
+            path.write_text(json.dumps({"destinations": destinations}))
 
     def start_replicas(self, names):
         for name in names:
@@ -229,6 +276,26 @@ class Cluster:
         self.signal_replicas(names, signal.SIGSTOP)
         yield
         self.signal_replicas(names, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def pause_processes(self, pids):
+        signal_processes(pids, signal.SIGSTOP)
+        yield
+        signal_processes(pids, signal.SIGCONT)
+
+    def pause_buckets(self, names):
+        return self.pause_processes([self.bucket_servers[name].pid for name in names])
+
+    def pause_sites(self, names):
+        pids = [pid for name in names for pid in list_descendants(self.site_recorders[name].pid)]
+        return self.pause_processes(pids)
+
+    @contextlib.contextmanager
+    def kill_all_and_erase_first(self, names):
+        """Only the other disks can then hold what the first replica has confirmed."""
+        with self.kill_replicas(names):
+            yield
+            shutil.rmtree(get_data_directory(names[0]))
 
     @contextlib.contextmanager
     def throttle_uplinks(self, names):

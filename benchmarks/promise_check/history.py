@@ -9,6 +9,9 @@ from dataclasses import dataclass
 
 import workload
 
+FINAL_READER = "reader-final"
+SHARED_EVENTS = {"task_list", "evaluations", "audit", "archive_status", "sum", "evaluation"}
+
 
 @dataclass
 class Fault:
@@ -16,7 +19,7 @@ class Fault:
 
     start: float
     end: float
-    kind: str  # "replicas", "sites" or "clock"
+    kind: str  # "replicas", "sites", "bucket" or "clock"
     replicas: list
     description: str
 
@@ -26,6 +29,14 @@ class History:
     events: list  # in each client's own order
     audit: list  # the sites' audit records, with `client` added
     faults: list
+    job: str | None = None
+
+    def select_job(self, job):
+        """Return the history of one job, with the events that concern the whole federation."""
+        events = [
+            r for r in self.events if r.get("job", job) == job and r["event"] not in SHARED_EVENTS
+        ]
+        return History(events, [r for r in self.audit if r["job"] == job], self.faults, job)
 
     def list_events(self, event):
         return [record for record in self.events if record["event"] == event]
@@ -43,11 +54,31 @@ class History:
             {**record["status"], "seen_at": record["time"]} for record in self.list_events("status")
         ]
 
+    def get_settings(self):
+        return self.get_statuses()[0]["settings"]
+
+    def get_final_report(self, event):
+        """Return what the reader after the last fault received."""
+        records = [r for r in self.list_events(event) if r["client"] == FINAL_READER]
+        return records[-1]["report"] if records else None
+
+    def get_last_fault_end(self):
+        return max(fault.end for fault in self.faults)
+
+    def list_unavailable_sites(self, start, end):
+        """Return the sites that the recorder kills, or that may be closed in this interval."""
+        margin_seconds = self.get_round_seconds()
+        return {record["client"] for record in self.list_events("kill")} | {
+            record["client"]
+            for record in self.list_events("window")
+            if not record["start"] <= start <= end <= record["end"] - margin_seconds
+        }
+
     def get_min_survivors(self):
-        return self.get_statuses()[0]["settings"]["min_survivors"]
+        return self.get_settings()["min_survivors"]
 
     def get_round_seconds(self):
-        return self.get_statuses()[0]["settings"]["round_seconds"]
+        return self.get_settings()["round_seconds"]
 
     def get_replica_names(self):
         nodes = self.get_statuses()[0]["nodes"]
@@ -120,14 +151,13 @@ def load_history(directories, faults_path):
             )
             for row in csv.DictReader(file)
         ]
-    commits = [
-        {"event": "committed", "client": path.stem, "attempt": int(attempt)}
+    log_events = [
+        {"event": event, "client": path.stem, "job": job or workload.DEFAULT_JOB, "attempt": int(n)}
         for path in find_paths("site-*.log")
-        for attempt in re.findall(r"attempt (\d+): upload committed", path.read_text())
+        for event, text in (("committed", "upload committed"), ("received", r"\S+ received the"))
+        for job, n in re.findall(rf"(?:job (\S+): )?attempt (\d+): {text}", path.read_text())
     ]
-    receipts = [
-        {"event": "received", "client": path.stem, "node": node}
-        for path in find_paths("site-*.log")
-        for node in re.findall(r"(\S+) received the masked upload", path.read_text())
-    ]
-    return History(read_all("*.jsonl") + commits + receipts, read_all("*.audit"), faults)
+    audit = read_all("*.audit")
+    for record in audit:
+        record["client"], record["job"] = record["client"].split(".")
+    return History(read_all("*.jsonl") + log_events, audit, faults)

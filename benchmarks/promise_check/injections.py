@@ -1,11 +1,13 @@
 """Violations to inject into a real History, to show that each check can fail."""
 
 import base64
-import copy
+import math
+import pickle
 
+import federation_promises
 import promises
 import workload
-from history import Fault
+from history import FINAL_READER, Fault
 
 
 def get_minority_fault_entry(history):
@@ -36,6 +38,12 @@ def inject_gap(history):
 
 def inject_lost_versions(history):
     del history.list_events("list")[-1]["versions"][1:]
+
+
+def inject_unreadable_version(history):
+    history.events = [
+        r for r in history.events if (r["client"], r.get("version")) != (FINAL_READER, 1)
+    ]
 
 
 def inject_wrong_average(history):
@@ -126,7 +134,9 @@ def inject_abort(history):
 
 def inject_counted_bug(history):
     for version in promises.list_buggy_versions(history):
-        history.get_entries()[version]["survivors"].append(f"site-{workload.BUGGY_SITE_INDEX + 1}")
+        history.get_entries()[version]["survivors"].append(
+            workload.get_site_id(workload.BUGGY_SITE_INDEX)
+        )
 
 
 def inject_unnamed_bug(history):
@@ -135,27 +145,203 @@ def inject_unnamed_bug(history):
 
 
 def inject_stall(history):
-    history.list_events("list")[-1]["time"] += 3 * history.get_round_seconds()
+    last_record = max(history.list_events("list"), key=lambda record: record["time"])
+    entry = {**get_minority_fault_entry(history), "version": len(history.get_entries())}
+    time = last_record["time"] + 3 * history.get_round_seconds()
+    history.events.append({**last_record, "time": time, "entries": [entry]})
 
 
 def inject_hang(history):
     history.events.append({"event": "hang", "client": "injected"})
 
 
-INJECTIONS = (
+def inject_foreign_config(history):
+    history.list_events("train")[0]["config"] = {"job": "other"}
+
+
+def inject_foreign_tag(history):
+    history.list_events("tags")[0]["tags"]["other-tag"] = 1
+
+
+def inject_foreign_site(history):
+    index = next(
+        i for i in range(5) if history.job not in workload.list_jobs(workload.get_site_id(i))
+    )
+    history.audit[0]["client"] = workload.get_site_id(index)
+
+
+def get_final_tags(history):
+    return next(r for r in history.list_events("tags") if r["client"] == FINAL_READER)
+
+
+def inject_older_tag(history):
+    version = history.list_events("tag_confirmation")[0]["version"]
+    history.events.append({**get_final_tags(history), "tags": {f"{history.job}-tag": version}})
+
+
+def inject_lost_tag(history):
+    get_final_tags(history)["tags"].clear()
+
+
+def inject_unrequested_tag(history):
+    get_final_tags(history)["tags"][f"{history.job}-tag"] = 10**6
+
+
+def inject_early_training(history):
+    window = history.list_events("window")[0]
+    next(r for r in history.audit if r["client"] == window["client"])["time"] = window["start"] - 1
+
+
+def inject_late_opening(history):
+    window = history.list_events("window")[0]
+    next(r for r in history.audit if r["client"] == window["client"])["time"] = window["end"] - 20
+
+
+def inject_wrong_server_step(history):
+    get_minority_fault_entry(history)["server_momentum"] += 0.1
+
+
+def get_noise(history):
+    return history.list_events("comparison")[1]["noise"]
+
+
+def inject_missing_noise(history):
+    """One of 12 sites would add none."""
+    get_noise(history)["variance"] *= 11 / 12
+
+
+def inject_reused_noise(history):
+    get_noise(history)["correlation"] = 1 / 12
+
+
+def inject_uniform_noise(history):
+    get_noise(history)["kurtosis"] = 2.88  # That of a sum of 10 uniform variables.
+
+
+def inject_twice_counted_update(history):
+    """It counts twice in the version in which its projection is largest."""
+    records = history.list_events("comparison")
+    max((r["noise"]["projections"] for r in records), key=lambda p: p["site-01"])["site-01"] += 1
+
+
+def inject_wrong_clip_norm(history):
+    for record in history.list_events("comparison"):
+        for site_id in record["noise"]["projections"]:
+            record["noise"]["projections"][site_id] += 0.1
+
+
+def inject_exceeded_budget(history):
+    record = get_audit_record(history, "upload")
+    while record["client"] not in promises.list_spent_sites(history, math.inf):
+        history.audit.append({**record, "run": f"injected {len(history.audit)}", "time": math.inf})
+    history.audit.append({**record, "run": "injected", "time": math.inf})
+
+
+def inject_refunded_budget(history):
+    history.get_final_report("privacy_report")["site_epsilons"]["site-01"] /= 2
+
+
+def inject_private_size_sum(history):
+    history.audit.append({**history.audit[0], "event": "size_sum"})
+
+
+def inject_rounded_integer(history):
+    sums = federation_promises.list_sums(history)[0]["sums"]
+    sums["large"][0] += 1
+
+
+def inject_inaccurate_float(history):
+    federation_promises.list_sums(history)[0]["sums"]["real"][0] *= 1 + 1e-5
+
+
+def inject_unlisted_site(history):
+    result = next(r for r in federation_promises.list_sums(history) if not r["accepts_disclosure"])
+    del result["site_ids"][0]
+    result["site_count"] -= 1
+
+
+def inject_swapped_scores(history):
+    results = (record["result"] for record in history.list_events("evaluation"))
+    first, second = next(result for result in results if result)["models"]
+    first["metrics"], second["metrics"] = second["metrics"], first["metrics"]
+
+
+def inject_other_evaluated_version(history):
+    next(r for r in history.list_events("evaluation") if r["result"])["models"][0][1] += 1
+
+
+def inject_regrouping(history):
+    history.list_events("groups")[-1]["groups"].reverse()
+
+
+def inject_second_call(history):
+    history.events.append(history.list_events("task_call")[0])
+
+
+def inject_closed_site_in_task(history):
+    site_id = history.list_events("window")[0]["client"]
+    for result in federation_promises.list_sums(history):
+        result["site_ids"].append(site_id)
+
+
+def inject_failed_task(history):
+    next(federation_promises.iterate_tasks_with_minority_faults(history))[0]["failure"] = "injected"
+
+
+def inject_omitted_group(history):
+    for result in federation_promises.list_sums(history):
+        del result["site_ids"][:3]
+
+
+def inject_changed_result(history):
+    history.get_final_report("evaluations")[0]["site_ids"].pop()
+
+
+def inject_lost_result(history):
+    del history.get_final_report("task_list")[1:]
+
+
+def get_tag_command(history):
+    return next(c for c in history.get_final_report("audit") if c["command"] == "ChangeTag")
+
+
+def inject_lost_command(history):
+    history.get_final_report("audit").remove(get_tag_command(history))
+
+
+def inject_repeated_command(history):
+    history.get_final_report("audit").append(get_tag_command(history))
+
+
+def inject_forked_ledger(history):
+    digests = history.list_events("disk")[0]["entry_digests"]
+    digests[f"{min(digests).rpartition('-')[0]}-injected"] = "injected"
+
+
+def inject_corrupt_entry(history):
+    disks = history.list_events("disk")
+    for disk in disks[1:]:
+        disk["entry_digests"][min(disks[0]["copies"])] = "injected"
+
+
+def inject_empty_bucket(history):
+    history.list_events("bucket")[0]["keys"].clear()
+
+
+def inject_lost_archived_version(history):
+    for status in history.get_final_report("archive_status")[workload.DEFAULT_JOB].values():
+        status["lost_versions"] = [1]
+
+
+JOB_INJECTIONS = (
     (inject_changed_model, promises.check_immutability),
     (inject_changed_manifest, promises.check_immutability),
     (inject_gap, promises.check_immutability),
     (inject_lost_versions, promises.check_durability),
-    (inject_wrong_average, promises.check_average),
-    (inject_drifted_value, promises.check_average),
-    (inject_wrong_sign, promises.check_average),
-    (inject_wrong_tensor_bound, promises.check_average),
+    (inject_unreadable_version, promises.check_durability),
     (inject_duplicate_survivor, promises.check_average),
     (inject_second_survivor_set, promises.check_share_separation),
     (inject_second_survivor_set, promises.check_thresholds),
-    (inject_second_reporter_set, promises.check_report_sums),
-    (inject_survivor_outside_bound_sum, promises.check_report_sums),
     (inject_second_masking_set, promises.check_report_sums),
     (inject_second_plan, promises.check_report_sums),
     (inject_missing_survivors, promises.check_audit_coverage),
@@ -168,20 +354,83 @@ INJECTIONS = (
     (inject_late_publication, promises.check_deadlines),
     (inject_stale_read, promises.check_monotonic_reads),
     (inject_abort, promises.check_no_abort),
-    (inject_counted_bug, promises.check_buggy_site),
-    (inject_unnamed_bug, promises.check_buggy_site),
     (inject_stall, promises.check_progress),
     (inject_hang, promises.check_client_errors),
+    (inject_foreign_config, promises.check_isolation),
+    (inject_foreign_tag, promises.check_isolation),
+    (inject_older_tag, promises.check_tags),
+    (inject_lost_tag, promises.check_tags),
+    (inject_unrequested_tag, promises.check_tags),
+    (inject_wrong_server_step, promises.check_server_step),
 )
+AVERAGE_INJECTIONS = (
+    (inject_wrong_average, promises.check_average),
+    (inject_drifted_value, promises.check_average),
+    (inject_wrong_sign, promises.check_average),
+    (inject_wrong_tensor_bound, promises.check_average),
+    (inject_second_reporter_set, promises.check_report_sums),
+    (inject_survivor_outside_bound_sum, promises.check_report_sums),
+    (inject_counted_bug, promises.check_buggy_site),
+    (inject_unnamed_bug, promises.check_buggy_site),
+)
+INJECTIONS = {
+    workload.DEFAULT_JOB: (
+        *JOB_INJECTIONS,
+        *AVERAGE_INJECTIONS,
+        (inject_early_training, promises.check_site_hours),
+        (inject_late_opening, promises.check_site_hours),
+    ),
+    workload.MOMENTUM_JOB: (
+        *JOB_INJECTIONS,
+        *AVERAGE_INJECTIONS,
+        (inject_foreign_site, promises.check_isolation),
+    ),
+    workload.PRIVATE_JOB: (
+        *JOB_INJECTIONS,
+        (inject_foreign_site, promises.check_isolation),
+        (inject_missing_noise, promises.check_noise),
+        (inject_reused_noise, promises.check_noise),
+        (inject_uniform_noise, promises.check_noise),
+        (inject_twice_counted_update, promises.check_noise),
+        (inject_wrong_clip_norm, promises.check_noise),
+        (inject_exceeded_budget, promises.check_privacy_budget),
+        (inject_refunded_budget, promises.check_privacy_budget),
+        (inject_private_size_sum, promises.check_privacy_budget),
+    ),
+    None: (
+        (inject_rounded_integer, federation_promises.check_sums),
+        (inject_inaccurate_float, federation_promises.check_sums),
+        (inject_unlisted_site, federation_promises.check_sums),
+        (inject_unlisted_site, federation_promises.check_fixed_groups),
+        (inject_regrouping, federation_promises.check_fixed_groups),
+        (inject_swapped_scores, federation_promises.check_evaluations),
+        (inject_other_evaluated_version, federation_promises.check_evaluations),
+        (inject_second_call, federation_promises.check_task_calls),
+        (inject_closed_site_in_task, federation_promises.check_task_calls),
+        (inject_failed_task, federation_promises.check_task_failover),
+        (inject_omitted_group, federation_promises.check_task_failover),
+        (inject_changed_result, federation_promises.check_permanent_records),
+        (inject_lost_result, federation_promises.check_permanent_records),
+        (inject_lost_command, federation_promises.check_confirmed_commands),
+        (inject_repeated_command, federation_promises.check_confirmed_commands),
+        (inject_forked_ledger, federation_promises.check_ledger_files),
+        (inject_corrupt_entry, federation_promises.check_ledger_files),
+        (inject_empty_bucket, federation_promises.check_archive),
+        (inject_lost_archived_version, federation_promises.check_archive),
+    ),
+}
+"""By job. None is the history of the whole federation."""
 
 
 def find_undetected_injections(history):
     """Yield the name of each injected violation for which its check reports nothing new."""
-    if not any(promises.iterate_rounds_with_minority_faults(history)):
-        yield "--inject-violations needs a round that was published during a minority fault"
-        return
-    for inject, check in INJECTIONS:
-        changed = copy.deepcopy(history)
-        inject(changed)
+    serialized = pickle.dumps(history)
+    for inject, check in INJECTIONS[history.job]:
+        changed = pickle.loads(serialized)
+        try:
+            inject(changed)
+        except (StopIteration, LookupError, ValueError):
+            yield f"{inject.__name__} found no record to change"
+            continue
         if set(check(changed)) <= set(check(history)):
             yield f"{check.__name__} missed {inject.__name__}"

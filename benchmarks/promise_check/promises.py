@@ -1,15 +1,19 @@
-"""One generator for each promise. It yields a message for each violation in a History."""
+"""One generator for each promise of a job. It yields each violation in that job's History."""
 
+import math
 from collections import Counter, defaultdict
 from itertools import pairwise, product
 
+import numpy as np
 import workload
-from history import decode_site_indexes, get_survivor_indexes
+from history import FINAL_READER, decode_site_indexes, get_survivor_indexes
 
 ACCURACY_FLOOR = 1e-5  # relative to the weighted mean of max|update|
 SLOW_LINK_ACCURACY_FLOOR = 1e-4
 RECOVERY_SECONDS = 5  # a restarted replica is still down for this long
 OBSERVATION_SECONDS = 5  # readers see a version at most this long after its publication
+MAX_DEVIATIONS = 6  # standard deviations that a statistic of the noise may be off
+MAX_EXCESS_VARIANCE = 1.25  # allows for rounding
 BUG_REASONS = {"outlier", "training_failed", "trainer_crashed"}
 
 
@@ -21,9 +25,9 @@ def check_immutability(history):
             yield f"{record['client']} received a list with a gap: {record['versions']}"
         for entry in record["entries"]:
             values[entry["version"], "list entries"].add(repr(sorted(entry.items())))
-    for record in history.list_events("get") + history.list_events("train"):
+    for record in (r for r in history.events if r["event"] in ("get", "get_tag", "train")):
         values[record["version"], "models"].add(record["model_hash"])
-        if record.get("requested") not in (None, record["version"]):
+        if record["event"] == "get" and record["requested"] not in (None, record["version"]):
             yield f"{record['client']} requested {record['requested']}, got {record['version']}"
     for record in history.audit:
         if record["event"] == "keys":
@@ -37,12 +41,17 @@ def check_immutability(history):
 
 def check_durability(history):
     """P1: after the last fault, each reader lists every version that was seen before its end."""
-    end = max(fault.end for fault in history.faults)
+    end = history.get_last_fault_end()
     expected = max(v for v, entry in history.get_entries().items() if entry["seen_at"] <= end)
     final_lists = {record["client"]: record for record in history.list_events("list")}
     for client, record in final_lists.items():
         if record["time"] < end or expected not in record["versions"]:
             yield f"{client} did not list version {expected} after the last fault"
+    if not history.get_final_report("verification"):
+        yield "`model verify` failed after the last fault"
+    reread = {r["version"] for r in history.list_events("get") if r["client"] == FINAL_READER}
+    if missing := set(range(expected + 1)) - reread:
+        yield f"versions {sorted(missing)} were not downloaded after the last fault"
 
 
 def get_accuracy_floor(history, version):
@@ -57,10 +66,8 @@ def check_average(history):
     """P2: a version is the weighted average of its survivors, within the documented bounds."""
     entries = history.get_entries()
     trained = {(record["client"], record["version"]) for record in history.list_events("train")}
-    comparisons = {
-        record["version"]: record["tensors"] for record in history.list_events("comparison")
-    }
-    end = max(fault.end for fault in history.faults)
+    comparisons = {record["version"] for record in history.list_events("comparison")}
+    end = history.get_last_fault_end()
     for version, entry in entries.items():
         if len(set(entry["survivors"])) != len(entry["survivors"]):
             yield f"version {version} lists a survivor twice"
@@ -72,7 +79,7 @@ def check_average(history):
     for record in history.list_events("comparison"):
         version = record["version"]
         floor = get_accuracy_floor(history, version)
-        for name, result in record["tensors"].items():
+        for name, result in record.get("tensors", {}).items():
             magnitude = result["magnitude"]
             limit = entries[version]["error_bound"] if result["magnitude"] else 0
             tensor_limit = min(floor * magnitude, result.get("tensor_error_bound", limit))
@@ -152,7 +159,7 @@ def check_audit_coverage(history):
     for record, event in product(history.list_events("committed"), ("keys", "report", "upload")):
         if (record["client"], record["attempt"], event) not in audited:
             yield f"{record['client']} has no {event} line for attempt {record['attempt']}"
-    end = max(fault.end for fault in history.faults)
+    end = history.get_last_fault_end()
     for version, entry in history.get_entries().items():
         if version == 0 or entry["seen_at"] > end:
             continue
@@ -167,7 +174,7 @@ def check_audit_coverage(history):
 
 def check_samples(history):
     """A sample has sample_size distinct sites, and contains the survivors of its version."""
-    sample_size = history.get_statuses()[0]["settings"]["sample_size"]
+    sample_size = history.get_settings()["sample_size"]
     entries = history.get_entries()
     for version, sample in history.get_final_samples().items():
         if not len(sample) == len(set(sample)) == sample_size:
@@ -234,7 +241,7 @@ def check_monotonic_reads(history):
 def iterate_rounds_with_minority_faults(history):
     """Yield (entry, description of the faults) where all sites and a majority stayed available."""
     entries = history.get_entries()
-    end = max(fault.end for fault in history.faults)
+    end = history.get_last_fault_end()
     for version in range(2, len(entries)):
         entry = entries[version]
         start = entries[version - 1]["seen_at"] - OBSERVATION_SECONDS
@@ -262,10 +269,15 @@ def check_no_abort(history):
 def check_live_sites_counted(history):
     """P6: such a round counts each sampled site that has no bug and is never killed."""
     samples = history.get_final_samples()
-    killed = {workload.get_site_index(record["client"]) for record in history.list_events("kill")}
+    entries = history.get_entries()
     for entry, descriptions in iterate_rounds_with_minority_faults(history):
-        expected = set(samples.get(entry["version"], ())) - killed
-        if workload.get_bug(workload.BUGGY_SITE_INDEX, entry["version"] - 1):
+        start = entries[entry["version"] - 1]["published_at"] - OBSERVATION_SECONDS
+        absent = history.list_unavailable_sites(start, entry["published_at"])
+        absent |= list_spent_sites(history, entry["version"])
+        expected = set(samples.get(entry["version"], ()))
+        expected -= set(map(workload.get_site_index, absent))
+        has_bug = workload.get_bug(workload.BUGGY_SITE_INDEX, entry["version"] - 1)
+        if has_bug and history.job != workload.PRIVATE_JOB:
             expected.discard(workload.BUGGY_SITE_INDEX)
         if missing := expected - get_survivor_indexes(entry):
             numbers = sorted(index + 1 for index in missing)
@@ -297,9 +309,13 @@ def list_buggy_versions(history):
 
 
 def check_buggy_site(history):
-    """P7: a result with a bug enters no version, and `status` blames that site and no other."""
+    """P7: a result with a bug enters no version, and `status` blames that site and no other.
+
+    A private job names no site. `check_noise` checks that the result is clipped or replaced.
+    """
     entries = history.get_entries()
-    versions = list_buggy_versions(history)
+    is_private = history.job == workload.PRIVATE_JOB
+    versions = [] if is_private else list_buggy_versions(history)
     for version in versions:
         if workload.BUGGY_SITE_INDEX in get_survivor_indexes(entries[version]):
             yield f"version {version} counts the site with a bug"
@@ -310,14 +326,15 @@ def check_buggy_site(history):
         if BUG_REASONS.intersection(site["reasons"])
     }
     expected = {workload.BUGGY_SITE_INDEX} if versions else set()
-    if not expected <= blamed <= {workload.BUGGY_SITE_INDEX}:
+    if not expected <= blamed <= (set() if is_private else {workload.BUGGY_SITE_INDEX}):
         yield f"status blames the site indexes {blamed}, expected {expected}"
 
 
 def check_progress(history):
     """With the sites and a majority available, a version appears within two round_seconds."""
     times = sorted(entry["seen_at"] for entry in history.get_entries().values())
-    times.append(max(record["time"] for record in history.list_events("list")))
+    if not has_spent_budget(history):
+        times.append(max(record["time"] for record in history.list_events("list")))
     outages = [f for f in history.faults if f.kind == "sites" or history.is_majority_fault(f)]
     for previous, current in pairwise(times):
         boundaries = [(f.start, f.end) for f in outages if f.end > previous and f.start < current]
@@ -326,6 +343,151 @@ def check_progress(history):
             if start - available_since > 2 * history.get_round_seconds():
                 yield f"no version from {available_since:.0f} to {start:.0f}"
             available_since = max(available_since, end)
+
+
+def check_isolation(history):
+    """A job gets only its own configuration and tags, and only the sites that name it."""
+    for record in history.list_events("train"):
+        if record["config"] != {"job": history.job}:
+            yield f"{record['client']} trained with config={record['config']}"
+    site_ids = {record["client"] for record in history.list_events("train") + history.audit}
+    site_ids.update(*(entry["survivors"] for entry in history.get_entries().values()))
+    for site_id in site_ids:
+        if history.job not in workload.list_jobs(site_id):
+            yield f"{site_id} took part, although it does not name the job"
+    for record in history.list_events("tags"):
+        if record["tags"].keys() - {f"{history.job}-tag"}:
+            yield f"{record['client']} received the tags {record['tags']}"
+
+
+def check_tags(history):
+    """A tag names a requested version, never returns to an older state, and is durable."""
+    requested_at = {r["version"]: r["time"] for r in history.list_events("tag_request")}
+    highest = defaultdict(lambda: -1)
+    for record in history.events:
+        if record["event"] not in ("tags", "get_tag"):
+            continue
+        client = record["client"]
+        version = record.get("version", record.get("tags", {}).get(f"{history.job}-tag", -1))
+        if version >= 0 and requested_at.get(version, math.inf) > record["time"]:
+            yield f"{client} saw the tag on version {version}, which nobody had requested"
+        if version < highest[client]:
+            yield f"{client} saw the tag on version {version} after {highest[client]}"
+        highest[client] = max(highest[client], version)
+    end = history.get_last_fault_end()
+    confirmed = [r["version"] for r in history.list_events("tag_confirmation") if r["time"] < end]
+    if highest[FINAL_READER] < max(confirmed, default=0):
+        yield f"the tag ended on version {highest[FINAL_READER]}, expected one of {confirmed[-1:]}"
+
+
+def check_site_hours(history):
+    """A site joins an attempt only in its window, and only if round_seconds remain."""
+    for window in history.list_events("window"):
+        client, start, end = window["client"], window["start"], window["end"]
+        latest_opening = end - history.get_round_seconds() + OBSERVATION_SECONDS
+        for record in history.list_events("train") + history.audit:
+            limit = latest_opening if record["event"] == "keys" else end
+            if record["client"] == client and not start <= record["time"] <= limit:
+                yield f"{client} has a {record['event']} record at {record['time'] - start:.0f} s"
+
+
+def check_server_step(history):
+    """A version states the signed step. `check_average` checks the average derived from it."""
+    settings = history.get_settings()
+    for version, entry in history.get_entries().items():
+        step = entry["server_learning_rate"], entry["server_momentum"]
+        expected = settings["server_learning_rate"], settings["server_momentum"] * (version > 1)
+        if version and step != expected:
+            yield f"version {version} has the server step {step}, expected {expected}"
+
+
+def check_noise(history):
+    """A private version is the mean of its survivors' clipped updates, with fresh Gaussian noise.
+
+    Any min_survivors - max_colluding_sites sites together add dp_noise_multiplier clip norms.
+    """
+    settings, entries = history.get_settings(), history.get_entries()
+    honest_count = settings["min_survivors"] - settings["max_colluding_sites"]
+    deviations = []
+    for record in history.list_events("comparison"):
+        if not (noise := record.get("noise")):
+            continue
+        entry = entries[record["version"]]
+        variance = settings["dp_noise_multiplier"] ** 2 * len(entry["survivors"]) / honest_count
+        error = MAX_DEVIATIONS / math.sqrt(noise["value_count"])
+        max_projection = MAX_DEVIATIONS * math.sqrt(variance)
+        ranges = {
+            "variance": (variance * (1 - math.sqrt(2) * error), variance * MAX_EXCESS_VARIANCE),
+            "mean": (-error * math.sqrt(variance), error * math.sqrt(variance)),
+            "kurtosis": (3 - math.sqrt(24) * error, 3 + math.sqrt(24) * error),
+            "correlation": (-error, error),
+            "is_backbone_unchanged": (True, True),
+            **dict.fromkeys(noise["projections"], (-max_projection, max_projection)),
+        }
+        for name, (low, high) in ranges.items():
+            if not low <= (value := (noise | noise["projections"])[name]) <= high:
+                yield f"version {record['version']} has {name}={value}, expected {low} to {high}"
+        if entry["metrics"]:
+            yield f"version {record['version']} publishes metrics"
+        deviations += [
+            noise["projections"][site] / math.sqrt(variance) for site in entry["survivors"]
+        ]
+    if abs(sum(deviations)) > MAX_DEVIATIONS * math.sqrt(len(deviations)):
+        yield f"the clipped updates have a bias of {np.mean(deviations):.2f} standard deviations"
+
+
+def compute_epsilon(upload_count, settings):
+    """Convert zero-concentrated differential privacy (Canonne, Kamath and Steinke, 2020)."""
+    rho = upload_count / (2 * settings["dp_noise_multiplier"] ** 2)
+    orders = 1 + np.logspace(-3, 3, 2000)
+    logarithm = np.log(settings["dp_delta"] or 1e-6) + np.log(orders)
+    return max(0.0, (rho * orders + np.log1p(-1 / orders) - logarithm / (orders - 1)).min())
+
+
+def count_uploads(history, is_counted=lambda record: True):
+    uploads = {
+        (r["client"], r["run"]) for r in history.audit if r["event"] == "upload" and is_counted(r)
+    }
+    return Counter(client for client, _ in uploads)
+
+
+def list_spent_sites(history, version):
+    """Return the sites whose uploads before `version` leave no budget for another."""
+    settings = history.get_settings()
+    if not settings["dp_max_epsilon"]:
+        return set()
+    counts = count_uploads(history, lambda record: record["base_version"] + 1 < version)
+    limit = settings["dp_max_epsilon"]
+    return {site for site, count in counts.items() if compute_epsilon(count + 1, settings) > limit}
+
+
+def has_spent_budget(history):
+    """Return whether too few sites that always run have budget left for a sample."""
+    if not (spent := list_spent_sites(history, math.inf)):
+        return False
+    remaining = count_uploads(history).keys() - spent - history.list_unavailable_sites(0, math.inf)
+    return len(remaining) < history.get_settings()["sample_size"]
+
+
+def check_privacy_budget(history):
+    """No site exceeds dp_max_epsilon or sends a size, and `privacy report` omits no upload."""
+    settings = history.get_settings()
+    if not settings["dp_max_epsilon"]:
+        return
+    for site_id, count in count_uploads(history).items():
+        if (epsilon := compute_epsilon(count, settings)) > settings["dp_max_epsilon"]:
+            yield f"{site_id} has spent epsilon={epsilon:.1f} in {count} uploads"
+    if any(record["event"] in ("size_sum", "bound_sum") for record in history.audit):
+        yield "a committee member released its share of a size sum"
+    records = history.list_events("privacy_report")
+    for record in records:
+        start = record["start"] - settings["round_seconds"]
+        for site_id, count in count_uploads(history, lambda r, t=start: r["time"] < t).items():
+            reported = record["report"]["site_epsilons"][site_id]
+            if reported < 0.999 * compute_epsilon(count, settings):
+                yield f"the report gives {site_id} epsilon={reported:.1f} after {count} uploads"
+    if not any(record["client"] == FINAL_READER for record in records):
+        yield "`privacy report` failed after the last fault"
 
 
 def check_client_errors(history):
@@ -351,5 +513,11 @@ CHECKS = (
     check_committed_uploads,
     check_buggy_site,
     check_progress,
+    check_isolation,
+    check_tags,
+    check_site_hours,
+    check_server_step,
+    check_noise,
+    check_privacy_budget,
     check_client_errors,
 )

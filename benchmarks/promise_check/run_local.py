@@ -7,27 +7,43 @@ import json
 import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
 
+import blake3
+import workload
 from cluster import (
     ADDRESSES,
+    BUCKET_PORTS,
     REPLICAS,
     SCRIPT_DIRECTORY,
     Cluster,
+    get_data_directory,
     run_command,
     start_process,
     wait_until,
 )
+from site_functions import append_event
 
-SITE_COUNT = 14
+SITE_COUNT = 15
 KILLED_SITE_COUNT = 2
+WINDOW_SITE_INDEX = 5
+WINDOW_SECONDS = 120
 LONG_TRAINER_INDEXES = (0, 1, 2)  # Roster indexes; the last one is the site with bugs.
-SETTINGS = "round_seconds=40 back_to_back=true sample_size=12 min_survivors=7 worker_count=1"
+COMMON_SETTINGS = "round_seconds=40 back_to_back=true min_survivors=7"
+JOB_SETTINGS = {
+    workload.DEFAULT_JOB: "sample_size=12 worker_count=1 evaluate_every=5",
+    workload.MOMENTUM_JOB: "sample_size=10 server_learning_rate=1.5 server_momentum=0.5",
+    # A site's budget then allows 20 uploads.
+    workload.PRIVATE_JOB: "sample_size=10 dp_noise_multiplier=0.1 dp_max_epsilon=1250",
+}
+MIN_TRAINING_SECONDS = 1
 FAULT_SECONDS = 12
 GAP_SECONDS = 11
+FINAL_READ_TIMEOUT_SECONDS = 300
 FAULT_COLUMNS = ["start", "end", "kind", "replicas", "description"]
 RANDOM_FAULT_SECONDS = (0, 0.5, 2, 4, 12)
 
@@ -45,8 +61,8 @@ def get_last_event(reader, event):
     return next((r for r in map(json.loads, reversed(lines)) if r["event"] == event), {})
 
 
-def get_status():
-    return get_last_event("status", "status").get("status", {})
+def get_status(job=workload.DEFAULT_JOB):
+    return get_last_event(f"status-{job}", "status").get("status", {})
 
 
 # (fault, slice of the replicas with the leader first)
@@ -60,6 +76,8 @@ SCHEDULE = (
     (Cluster.erase_disks, slice(0, 1)),
     (Cluster.partition_from_peers, slice(0, 3)),
     (Cluster.kill_replicas, slice(0, 3)),
+    (Cluster.roll_back_disks, slice(0, 1)),
+    (Cluster.kill_all_and_erase_first, slice(0, 3)),
 )
 RESTARTS = (Cluster.kill_replicas, Cluster.kill_supervisors, Cluster.terminate_replicas)
 DISK_FAULTS = (
@@ -78,19 +96,32 @@ OTHER_FAULTS = (
 )
 
 
+def create_job(job, arguments):
+    """Write the job's model, and return the options of `init` or `job create`."""
+    options = f"--sites={SITE_COUNT} --parameters={arguments.parameters} --seed={arguments.seed}"
+    command = [sys.executable, SCRIPT_DIRECTORY / "record.py", "model", *options.split()]
+    subprocess.run([*command, f"--job={job}", f"--output={job}.safetensors"], check=True)
+    settings = f"{COMMON_SETTINGS} {JOB_SETTINGS[job]}".split()
+    if job == workload.PRIVATE_JOB:
+        settings.append(f"dp_clip_norm={workload.get_clip_norm(arguments.parameters)}")
+    return " --set=".join([f"--model={job}.safetensors --frozen=backbone", *settings])
+
+
 def start_federation(cluster, arguments):
     seed = arguments.seed
     Path("records").mkdir()
-    options = (
-        f"--sites={SITE_COUNT} --parameters={arguments.parameters} --seed={seed} --output=model"
-    )
-    command = [sys.executable, SCRIPT_DIRECTORY / "record.py", "model", *options.split()]
-    subprocess.run(command, check=True)
     hosts = " ".join(f"--host={ADDRESSES[name]}" for name in REPLICAS)
-    settings = " ".join(f"--set={setting}" for setting in SETTINGS.split())
-    options = f"--model=model --frozen=backbone --sites={SITE_COUNT} {hosts} {settings}"
-    run_command(f"secagg init federation {options}")
+    options = create_job(workload.DEFAULT_JOB, arguments)
+    run_command(f"secagg init federation --sites={SITE_COUNT} {hosts} {options}")
+    cluster.start_bucket_servers()
     cluster.start_replicas(REPLICAS)
+    for job in workload.JOBS:
+        if job != workload.DEFAULT_JOB:
+            options = f"{create_job(job, arguments)} --accept-disclosure --timeout=60"
+            run_command(f"secagg job create federation {job} {options}")
+        run_command(f"secagg config set federation job={job} --job={job} --timeout=60")
+    run_command("secagg archive start federation --keep-days=0")
+    window_start = (int(time.time()) // 60 + 2) * 60
     for index, path in enumerate(sorted(Path("federation/sites").iterdir(), reverse=True)):
         lifetime = "--mean-lifetime=25" if index < KILLED_SITE_COUNT else ""
         is_slow = arguments.slow_site and index == KILLED_SITE_COUNT
@@ -99,23 +130,30 @@ def start_federation(cluster, arguments):
             event = {"event": "slow_link", "client": path.name}
             Path("records/links.jsonl").write_text(json.dumps(event) + "\n")
         is_long_trainer = SITE_COUNT - 1 - index in LONG_TRAINER_INDEXES
-        options = f"{lifetime} --training-seconds={arguments.training_seconds * is_long_trainer}"
-        start_recorder(f"site {path} {options}", seed, f"records/{path.name}.log", prefix)
+        seconds = MIN_TRAINING_SECONDS + arguments.training_seconds * is_long_trainer
+        options = f"{lifetime} --training-seconds={seconds}"
+        if workload.get_site_index(path.name) == WINDOW_SITE_INDEX:
+            options += f" --window {window_start} {window_start + WINDOW_SECONDS}"
+        cluster.site_recorders[path.name] = start_recorder(
+            f"site {path} {options}", seed, f"records/{path.name}.log", prefix
+        )
     start_recorder("readers federation/operator --scratch=scratch", seed, "readers.log")
-    wait_until(lambda: get_status().get("head_version", 0) >= 2, "version 2")
+    wait_until(
+        lambda: all(get_status(job).get("head_version", 0) >= 2 for job in workload.JOBS),
+        "version 2 of every job",
+    )
+    start_recorder("operators federation --scratch=scratch", seed, "operators.log")
 
 
 @contextlib.contextmanager
-def record_fault(names, description):
+def record_fault(names, description, kind="replicas"):
     """Append one row to faults.csv, even if the fault raises. `names` are all disabled replicas."""
     start = time.time()
     try:
         yield
     finally:
         with Path("faults.csv").open("a") as file:
-            csv.writer(file).writerow(
-                [start, time.time(), "replicas", " ".join(names), description]
-            )
+            csv.writer(file).writerow([start, time.time(), kind, " ".join(names), description])
 
 
 @contextlib.contextmanager
@@ -132,6 +170,12 @@ def inject_fixed_faults(cluster):
         with inject_fault(cluster, fault, names):
             time.sleep(FAULT_SECONDS)
         time.sleep(GAP_SECONDS)
+    for name in BUCKET_PORTS:
+        with record_fault([], f"pause_buckets {name}", "bucket"), cluster.pause_buckets([name]):
+            time.sleep(FAULT_SECONDS)
+    names = sorted(cluster.site_recorders)[: SITE_COUNT - 6]  # Fewer than min_survivors remain.
+    with record_fault([], f"pause_sites {len(names)}", "sites"), cluster.pause_sites(names):
+        time.sleep(FAULT_SECONDS)
 
 
 def wait_until_healthy(cluster):
@@ -182,6 +226,33 @@ def inject_random_faults(cluster, arguments):
         time.sleep(generator.uniform(0, 3))
 
 
+def wait_for_comparison(job, version):
+    wait_until(
+        lambda: get_last_event(f"comparison-{job}", "comparison").get("version", 0) >= version,
+        f"a comparison of version {version} of job {job}",
+    )
+
+
+def record_files():
+    """Record the ledger entries and the blobs of each stopped replica, and each bucket's keys."""
+    record_path = Path("records/files.jsonl")
+    for name in REPLICAS:
+        directory = get_data_directory(name)
+        digests = {
+            path.name: blake3.blake3(path.read_bytes()).hexdigest()
+            for path in directory.glob("ledger/*-*-*")
+        }
+        blobs = [path.name for path in (directory / "blobs").rglob("*") if path.is_file()]
+        copies = [path.name for path in directory.glob("ledger/copies/*-*-*")]
+        append_event(
+            record_path, "disk", client=name, entry_digests=digests, copies=copies, blobs=blobs
+        )
+    for name in BUCKET_PORTS:
+        paths = Path(f"buckets/{name}/data/versions").rglob("xl.meta")
+        keys = ["/".join(path.parts[-3:-1]) for path in paths]
+        append_event(record_path, "bucket", client=name, keys=keys)
+
+
 def record_run(arguments):
     """Run as PID 1 of the private namespaces, whose processes all end with this one."""
     cluster = Cluster(arguments.seed, arguments.delay_milliseconds)
@@ -191,20 +262,23 @@ def record_run(arguments):
         inject_fixed_faults(cluster)
     else:
         inject_random_faults(cluster, arguments)
-    expected = get_status()["head_version"] + 2
-    wait_until(
-        lambda: get_last_event("comparison", "comparison").get("version", 0) >= expected,
-        f"a comparison of version {expected}",
-    )
+    wait_until_healthy(cluster)
+    for job in workload.JOBS:  # The private job may have used up its budget.
+        wait_for_comparison(
+            job, get_status(job)["head_version"] + 2 * (job != workload.PRIVATE_JOB)
+        )
+    command = "final-reader federation/operator --scratch=scratch"
+    start_recorder(command, arguments.seed, "readers.log").wait(FINAL_READ_TIMEOUT_SECONDS)
     cluster.raise_if_replica_exited()
-    print(run_command("secagg model verify federation"), end="")
+    cluster.signal_replicas(REPLICAS, signal.SIGSTOP)
+    record_files()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="a new directory for records and logs")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--parameters", type=int, default=1_000_000)
+    parser.add_argument("--parameters", type=int, default=100_000)
     parser.add_argument("--schedule", choices=["fixed", "minority", "overlapping"], default="fixed")
     parser.add_argument("--seconds", type=float, default=240, help="duration of a random schedule")
     parser.add_argument(
@@ -221,8 +295,10 @@ def main():
     environment = {k: v for k, v in os.environ.items() if k.lower() != "https_proxy"}
     unshare = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
     record_exit_code = subprocess.call([*unshare, sys.executable, *sys.argv], env=environment)
-    for path in directory.glob("federation/sites/*/data/audit.jsonl"):
-        shutil.copy(path, directory / "records" / f"{path.parents[1].name}.audit")
+    for site in directory.glob("federation/sites/*"):
+        for path in site.glob("data/**/audit.jsonl"):
+            job = workload.DEFAULT_JOB if path.parent.name == "data" else path.parent.name
+            shutil.copy(path, directory / "records" / f"{site.name}.{job}.audit")
     options = [directory / "records", "--faults", directory / "faults.csv", "--inject-violations"]
     check_exit_code = subprocess.call([sys.executable, SCRIPT_DIRECTORY / "check.py", *options])
     return record_exit_code or check_exit_code
