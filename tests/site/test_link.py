@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from secagg.concurrency import Notifier, get_monotonic_time
 from secagg.errors import UnavailableError
-from secagg.protocol.messages import Endpoint, Status
+from secagg.protocol.messages import Endpoint, Report, Status
+from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.settings import Settings
@@ -71,6 +72,34 @@ def test_overstated_latency_does_not_multiply_the_rate_of_a_slow_link():
 
     assert SLOW_RATE <= rate < 1.3 * SLOW_RATE
     assert sum(sizes) < 0.09 * 10**7
+
+
+@pytest.mark.parametrize("known_rate", [0, SLOW_RATE])
+@pytest.mark.parametrize("delay_seconds", [0.7, 1.0, 5.0])
+def test_delayed_empty_requests_do_not_cost_a_slow_site_its_narrow_upload(
+    known_rate, delay_seconds
+):
+    """A handshake or a busy machine delays the empty requests, but not the probes."""
+    site_link = create_link(known_rate)
+    site_link.upload._time_probe = AsyncMock(
+        side_effect=lambda size: LATENCY_SECONDS + (size / SLOW_RATE or delay_seconds)
+    )
+    asyncio.run(site_link.upload._send_probes(MODEL_BYTES, Settings()))
+    pacing = Pacing(
+        window_seconds=570.0,
+        small_sum_seconds=15.0,
+        base_version=1,
+        model_size=MODEL_BYTES,
+        delta_size=30 * 10**6,
+        upload_size=61 * 10**6,
+        narrow_upload_size=50 * 10**6,
+    )
+    reports = {
+        position: Report(download_rate=SLOW_RATE, upload_rate=rate, may_have_fast_link=False)
+        for position, rate in enumerate([site_link.upload.rate, SLOW_RATE, SLOW_RATE])
+    }
+
+    assert pacing.select_narrow_positions(reports) == [0, 1, 2]
 
 
 def test_stall_of_the_last_probe_does_not_lower_the_rate():

@@ -62,6 +62,9 @@ from secagg.transport.errors import RequestError
 _EXPIRY_ROUND_COUNT = 8
 _UPLOAD_MARGIN = 1.25
 """The trainer's deadline leaves this multiple of the upload's predicted duration."""
+_MAX_UPLINK_LATENCY_FACTOR = 1.5
+"""By how much subtracting the latency may raise the rate of a slow probe. A site whose uplink is
+overstated by `RATE_VARIATION` gets no narrow upload, and the round then waits for it."""
 _SPARE_TIMEOUT_COUNT = 2
 """Liveness timeouts before the deadline: one for a failover, and one for the commit."""
 _BUFFERED_BYTES = 4 * CHUNK_BYTES
@@ -371,6 +374,10 @@ class Direction:
                     settings.upload_window_seconds / 2 / RATE_VARIATION,
                     (transfer_size, proven_rate),
                 )
+                if self._is_buffered and is_slow(
+                    settings.upload_window_seconds, (transfer_size, proven_rate)
+                ):
+                    rate = min(rate, _MAX_UPLINK_LATENCY_FACTOR * proven_rate)
                 # The leader acts on the first reported rate, so that one must be reliable.
                 if is_fast or self.rate or 2 * probe_count >= PROBE_COUNT:
                     self.estimator.add_lower_bound(rate, get_monotonic_time())
