@@ -1,9 +1,14 @@
 """`worker_count=auto` obeys the CPU quota of either version of control groups."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
 from secagg.cluster import cpu_quota
 from secagg.cluster.cpu_quota import get_usable_core_count, get_usable_memory_size
+from secagg.concurrency import Notifier, run_until_first_returns
+from secagg.coordinator import worker_count
 from secagg.coordinator.supervisor import main
 from tests.support.federations import create_small_federation
 
@@ -66,9 +71,40 @@ def test_core_count_is_the_smallest_limit(tmp_path, membership, files, expected_
     ],
 )
 def test_worker_count_follows_the_load(sample_size, model_size, max_file_count, expected_count):
-    count = main.get_needed_worker_count(sample_size, sample_size * model_size, max_file_count)
+    count = worker_count.get_needed_worker_count(
+        sample_size, sample_size * model_size, max_file_count
+    )
 
     assert count == expected_count
+
+
+def test_restarted_node_has_workers_for_jobs_that_were_added(tmp_path, monkeypatch):
+    (node,) = create_small_federation(tmp_path / "federation").node_directories
+    node.data_directory.mkdir(exist_ok=True)
+    monkeypatch.setattr(main, "get_usable_core_count", lambda: 8)
+    links = SimpleNamespace(views={}, changed=Notifier())
+    manifest = SimpleNamespace(model=SimpleNamespace(size=80 * 10**6))
+    main_job = SimpleNamespace(
+        policy=SimpleNamespace(sample_size=600), state=SimpleNamespace(base_manifest=manifest)
+    )
+    assert main.select_worker_count(node) == 1
+
+    async def add_jobs():
+        links.views.update(dict.fromkeys("abcd", main_job))
+        links.changed.notify()
+        async with asyncio.timeout(60):
+            while not worker_count.read_recorded_worker_count(node):
+                await asyncio.sleep(0.01)
+
+    asyncio.run(
+        run_until_first_returns(worker_count.record_needed_worker_count(node, links, 1), add_jobs())
+    )
+
+    assert main.select_worker_count(node) == 6
+    monkeypatch.setattr(main, "get_usable_core_count", lambda: 4)
+    assert main.select_worker_count(node) == 4
+    (node.data_directory / "needed-workers").write_bytes(b"damaged")
+    assert main.select_worker_count(node) == 1
 
 
 def test_automatic_worker_count_stays_within_the_quota(tmp_path, monkeypatch):

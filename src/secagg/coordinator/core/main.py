@@ -24,6 +24,7 @@ from secagg.coordinator.probes import Probes
 from secagg.coordinator.services import ProcessServices
 from secagg.coordinator.storage_status import REPAIR_STATUS_PATH
 from secagg.coordinator.tasks.files import prune_task_files_forever
+from secagg.coordinator.worker_count import record_needed_worker_count
 from secagg.storage.ledger.directory import open_node_ledger
 from secagg.storage.store import Store
 
@@ -48,6 +49,7 @@ async def run_core(services: ProcessServices, store: Store | None, worker_count:
         ingest.run(),
         prune_task_files_forever(services),
         metrics.run(),
+        record_needed_worker_count(services.directory, services.links, worker_count),
         Probes(services.default_job, None if services.is_read_only else store).run(),
         services.run_for_each_job(lambda job: BlobPruner(job).run()),
         *loops,

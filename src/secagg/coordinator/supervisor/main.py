@@ -22,6 +22,7 @@ from secagg.coordinator.garbage_collection import collect_garbage_forever
 from secagg.coordinator.ingest import upload_memory
 from secagg.coordinator.supervisor.monitoring import serve_monitoring
 from secagg.coordinator.supervisor.status_route import serve_status_without_workers
+from secagg.coordinator.worker_count import count_workers_for_jobs, read_recorded_worker_count
 from secagg.core_dumps import disable_core_dumps
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
@@ -31,27 +32,11 @@ logger = logging.getLogger(__name__)
 
 _CHILD_PROGRAM = ("secagg.coordinator.process",)
 _TLS_BUFFER_BYTES = 2**14
-_SINGLE_WORKER_ROUND_BYTES = 6 * 2**30
-"""Each worker adds a fixed cost, and divides the transfers' time. The count that balances the two
-grows with the square root of a round's bytes."""
-_SAMPLED_SITES_PER_WORKER = 200
-_DESCRIPTORS_PER_SAMPLED_SITE = 16
-"""Of one node, for the site's transfers and for the sessions of the sites outside the sample."""
 
 
 def get_max_worker_count(core_count: int, sharing_count: int) -> int:
     """Return the most workers that each of `sharing_count` replicas of a machine starts unasked."""
     return min(16, math.ceil(core_count / (3 * sharing_count - 2)))
-
-
-def get_needed_worker_count(sample_size: int, round_bytes: int, max_file_count: int) -> int:
-    """`max_file_count` is the limit on the descriptors of one process."""
-    load = max(
-        math.sqrt(round_bytes / _SINGLE_WORKER_ROUND_BYTES),
-        sample_size / _SAMPLED_SITES_PER_WORKER,
-        sample_size * _DESCRIPTORS_PER_SAMPLED_SITE / max_file_count,
-    )
-    return math.ceil(load)
 
 
 def _count_sharing_nodes(config: NodeConfig) -> int:
@@ -80,9 +65,10 @@ def select_worker_count(directory: NodeDirectory) -> int:
         return available_count
     genesis = decode(directory.genesis_path.read_bytes(), Genesis)
     sample_size = verify_policy(config.authority_key, genesis.signed_policy).sample_size
-    round_bytes = sample_size * decode(genesis.manifest, Manifest).model.size
-    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    return min(available_count, get_needed_worker_count(sample_size, round_bytes, max_file_count))
+    first_count = count_workers_for_jobs(
+        [(sample_size, decode(genesis.manifest, Manifest).model.size)]
+    )
+    return min(available_count, max(first_count, read_recorded_worker_count(directory)))
 
 
 def run_node(directory: NodeDirectory, core_program: Sequence[str] = _CHILD_PROGRAM) -> None:
