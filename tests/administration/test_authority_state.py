@@ -121,13 +121,14 @@ def test_flipped_bit_in_the_state_is_reported(authority):
             authority.read_state()
 
 
-def test_state_of_an_earlier_release_is_kept_for_a_return_to_it(tmp_path):
-    path = extract_archive(tmp_path, 1).authority_path
+@pytest.mark.parametrize("format_version", [1, 2, 3])
+def test_state_of_an_earlier_release_is_kept_for_a_return_to_it(tmp_path, format_version):
+    path = extract_archive(tmp_path, 1, format_version).authority_path
     expected = (path / "state.bin").read_bytes()
     authority = Authority.load(path)
     for _ in range(2):
         authority.write_state(authority.read_state())
-    assert (path / "state.bin.format-1").read_bytes() == expected
+    assert (path / f"state.bin.format-{format_version}").read_bytes() == expected
 
 
 @pytest.mark.parametrize("site_id", ["site-1", "site-2", "new"])

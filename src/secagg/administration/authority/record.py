@@ -265,8 +265,8 @@ def write_authority_state(path: Path, state: AuthorityState) -> None:
     """A file of an earlier format is kept, because its release cannot read the new one."""
     state_path, data = path / _STATE_FILE_NAME, wire.encode(state)
     wire.decode(data, AuthorityState)  # msgspec checks types only here.
-    if state_path.exists() and (previous := read_state_file(state_path))[0] < wire.FORMAT_VERSION:
-        write_durably(path / f"{_STATE_FILE_NAME}.format-{previous[0]}", previous)
+    if state_path.exists() and (version := read_state_file(state_path)[0]) < wire.FORMAT_VERSION:
+        write_durably(path / f"{_STATE_FILE_NAME}.format-{version}", state_path.read_bytes())
     write_state_file(state_path, data)
 
 
