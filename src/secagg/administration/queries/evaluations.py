@@ -1,12 +1,14 @@
 """Stored evaluations, as each model's metrics."""
 
-from dataclasses import dataclass
+import contextlib
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.tasks import TaskResult, list_task_records, load_task_result
 from secagg.protocol.evaluation import MetricValue, compute_metric_deviations, compute_metrics
 from secagg.protocol.tasks.records import TaskRecord
+from secagg.transport.errors import RequestError
 
 
 @dataclass(frozen=True)
@@ -15,7 +17,7 @@ class ModelMetrics:
     """The version, tag or file as the request named it."""
     job: str
     version: int | None
-    """None for a candidate file."""
+    """None for a candidate file, and if a recovery has given the number to another model."""
     digest: str
     """The BLAKE3 digest of the model's trained part."""
     metrics: dict[str, MetricValue]
@@ -82,4 +84,18 @@ async def load_evaluation(client: ClusterClient, record: TaskRecord) -> Evaluati
 
 async def list_evaluations(client: ClusterClient) -> list[Evaluation]:
     """Return the verified evaluations of the client's job, oldest first."""
-    return [await load_evaluation(client, item) for item in await list_evaluation_records(client)]
+    records = await list_evaluation_records(client)
+    evaluations = [await load_evaluation(client, record) for record in records]
+    digests: dict[tuple[str, int | None], str] = {}
+    for job in {model.job for evaluation in evaluations for model in evaluation.models}:
+        with contextlib.suppress(RequestError):  # A recovery may have discarded the job.
+            for item in await client.select_job(job).list_manifests():
+                digests[job, item.manifest.version] = item.manifest.model.digest.hex()
+
+    def mark_if_discarded(model: ModelMetrics) -> ModelMetrics:
+        """A version above the head keeps its number, because the replica may only lag."""
+        if digests.get((model.job, model.version), model.digest) == model.digest:
+            return model
+        return replace(model, label=f"{model.label} (discarded)", version=None)
+
+    return [replace(item, models=[*map(mark_if_discarded, item.models)]) for item in evaluations]
