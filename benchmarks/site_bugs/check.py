@@ -1,19 +1,17 @@
-"""Checks the record of a run: each version against exact arithmetic, and the cost of each bug."""
+"""Checks the record of a run: the versions with the simulator's checker, and each bug's cost."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from fractions import Fraction
-
-import numpy as np
 
 from benchmarks.site_bugs.trainer import BUGS, COUNTED, Arrays, compute_model_digest, compute_result
+from secagg.administration.queries.client import Version
+from secagg.simulation.records.checker import Limits, check_history
+from secagg.simulation.records.history import History, UploadStarted
+from secagg.simulation.records.oracle import PlaintextUpdate, measure_accuracy
 
 CLONE = "clone"
 """A copy of the site's directory runs too. Unlike `BUGS`, this needs a second process."""
 OUTCOMES = {name: bug.outcomes for name, bug in BUGS.items()} | {CLONE: ("duplicate_identity",)}
-ACCURACY = Fraction(1, 100_000)
-
-_to_fractions = np.frompyfunc(lambda value: Fraction(float(value)), 1, 1)
 
 
 @dataclass
@@ -39,8 +37,9 @@ class Injection:
 
 @dataclass
 class Record:
+    limits: Limits
     models: list[Arrays] = field(default_factory=list)
-    survivors: list[list[str]] = field(default_factory=list)
+    versions: list[Version] = field(default_factory=list)
     base_digests: dict[str, list[tuple[int, str]]] = field(default_factory=dict)
     """For each site, the version and the digest of the model in each call of its trainer."""
     attempts: list[Attempt] = field(default_factory=list)
@@ -50,8 +49,7 @@ class Record:
 
 def list_violations(record: Record) -> list[str]:
     violations = [*_check_bases(record), *_check_duplicates(record)]
-    for version in range(1, len(record.models)):
-        violations += _check_version(record, version)
+    violations += check_history(_create_history(record), record.limits)
     for injection in record.injections:
         violations += _check_injection(record, injection)
     return violations
@@ -79,20 +77,24 @@ def _check_duplicates(record: Record) -> Iterator[str]:
                 yield f"attempt {attempt.number} names {site_id}, which has no clone, as {reason}"
 
 
-def _check_version(record: Record, version: int) -> Iterator[str]:
-    """No bug may change a survivor's update, so the expected value ignores the bugs."""
-    base, model = record.models[version - 1 : version + 1]
-    results = [compute_result(base, site_id, version - 1) for site_id in record.survivors[version]]
-    weights = np.array([result.sample_count for result in results], object)
-    for name, values in model.items():
-        base_values = _to_fractions(base[name].ravel())
-        updates = _to_fractions([result.model[name].ravel() for result in results]) - base_values
-        magnitude = weights @ abs(updates).max(axis=1) / weights.sum()
-        errors = abs(
-            _to_fractions(values.ravel()) - base_values - weights @ updates / weights.sum()
-        )
-        if any(errors > ACCURACY * magnitude + _to_fractions(np.spacing(abs(values.ravel())))):
-            yield f"version {version}: tensor {name} has error={float(errors.max()):.3g}"
+def _create_history(record: Record) -> History:
+    """No bug may change a survivor's update, so the expected values ignore the bugs.
+
+    The runs are not observed. A base version stands for its runs, and a call for its upload.
+    """
+    history, site_ids = History(), list(record.base_digests)
+    for index, calls in enumerate(record.base_digests.values()):
+        for base_version, _ in calls:
+            history.append_event(UploadStarted(b"%d" % base_version, index))
+    for base_version, listed in enumerate(record.versions[1:]):
+        base, model = record.models[base_version : base_version + 2]
+        survivors = map(site_ids.index, listed.survivor_ids)
+        run = b"%d" % base_version
+        history.append_version(listed.manifest, listed.manifest_digest, run, survivors)
+        results = [compute_result(base, site_id, base_version) for site_id in listed.survivor_ids]
+        updates = [PlaintextUpdate(base, result.model, result.sample_count) for result in results]
+        history.append_event(measure_accuracy(base_version + 1, base, model, updates))
+    return history
 
 
 def list_attempts(record: Record, injection: Injection) -> list[Attempt]:

@@ -37,6 +37,7 @@ from secagg.concurrency import run_until_first_returns
 from secagg.protocol.wire import unpack_indexes
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
+from secagg.simulation.records.checker import Limits
 
 T = TypeVar("T")
 
@@ -61,7 +62,7 @@ async def wait_until(condition: Callable[[], Awaitable[T | None]], description: 
 
 class Run:
     def __init__(self, path: Path, groups: ProcessGroups, replica_count: int, seed: int) -> None:
-        self.record, self._path, self._groups, self._seed = Record(), path, groups, seed
+        self._path, self._groups, self._seed = path, groups, seed
         self._federation = create_federation(
             path,
             trainer.create_model(),
@@ -69,6 +70,7 @@ class Run:
             replica_count=replica_count,
             settings={"round_seconds": ROUND_SECONDS, "back_to_back": True, "worker_count": 1},
         )
+        self.record = Record(Limits(replica_count, self._federation.policy.min_survivors))
         self._site_ids = list(self._federation.site_ids)
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._busy_site_ids: set[str] = set()
@@ -87,7 +89,7 @@ class Run:
             await self._fetch_history()
             for process in self._processes.values():
                 self._groups.kill_group(process)
-            for version in range(len(self.record.survivors)):
+            for version in range(len(self.record.versions)):
                 await self._client.download_model(path := self._path / "model", version)
                 self.record.models.append(load_file(path))
         for site_id in self._site_ids:
@@ -112,9 +114,9 @@ class Run:
     async def _fetch_history(self) -> None:
         """Concurrent calls may fetch the same items, so each is appended only if it is new."""
         record = self.record
-        for version in await self._client.list_versions(len(record.survivors)):
-            if version.manifest.version == len(record.survivors):
-                record.survivors.append(version.survivor_ids)
+        for version in await self._client.list_versions(len(record.versions)):
+            if version.manifest.version == len(record.versions):
+                record.versions.append(version)
         start = record.attempts[-1].number + 1 if record.attempts else 0
         for item in await self._client.list_attempts(start):
             exclusions = {
@@ -134,15 +136,16 @@ class Run:
 
         async def find_version() -> int | None:
             await self._fetch_history()
-            versions = range(after_version + 1, len(self.record.survivors))
-            return next((item for item in versions if site_id in self.record.survivors[item]), None)
+            versions = self.record.versions[after_version + 1 :]
+            numbers = (item.manifest.version for item in versions if site_id in item.survivor_ids)
+            return next(numbers, None)
 
         return await wait_until(find_version, f"{site_id} is counted after version {after_version}")
 
     async def _inject_bugs(self, version_count: int, bugs: Sequence[str] | None) -> None:
         generator = random.Random(f"bugs/{self._seed}")
         random_bugs = itertools.takewhile(
-            lambda _: len(self.record.survivors) <= version_count,
+            lambda _: len(self.record.versions) <= version_count,
             (generator.choice(list(OUTCOMES)) for _ in itertools.count()),
         )
         for site_id in self._site_ids:
@@ -196,7 +199,7 @@ class Run:
                 attempt.exclusions.get(site_id) in OUTCOMES[CLONE]
                 and first_version
                 <= attempt.base_version
-                < len(self.record.survivors) - CLONE_VERSION_COUNT
+                < len(self.record.versions) - CLONE_VERSION_COUNT
                 for attempt in self.record.attempts
             )
 
@@ -248,8 +251,8 @@ def print_summary(record: Record) -> None:
         attempts = [attempt for item in injections for attempt in list_attempts(record, item)]
         missed_counts = [
             sum(
-                item.site_id not in ids
-                for ids in record.survivors[item.version + 1 : item.recovered_version]
+                item.site_id not in version.survivor_ids
+                for version in record.versions[item.version + 1 : item.recovered_version]
             )
             for item in injections
         ]

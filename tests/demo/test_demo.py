@@ -105,7 +105,7 @@ def test_wrong_average_fails_the_demo(environment, tmp_path):
     )
 
     assert result.returncode == 1
-    assert "of version 1 differs from the float64 average" in result.stderr
+    assert "P2: version 1 differs from the average of its survivors" in result.stderr
     assert_nothing_remains(tmp_path)
 
 

@@ -1,6 +1,9 @@
-"""The promises, checked from the store's transactions, the disks and the sites' messages.
+"""Turns the store's transactions, the disks and the sites' messages into a history, and checks it.
 
-The checker decodes bitmaps, digests and models itself, and computes each mean from the sites' data.
+The promises are checked by `check_history`, which the runners of real processes use too. This
+module adds only what they cannot observe: the invariants between consecutive states, the values
+of shares, and which aborts and exclusions the test expects. It decodes bitmaps, digests and models
+itself.
 """
 
 import msgspec
@@ -21,9 +24,12 @@ from secagg.protocol.rounds.state import (
 )
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.wire import decode
+from secagg.simulation.records import history as events
+from secagg.simulation.records.checker import Limits, check_history
+from secagg.simulation.records.oracle import PlaintextUpdate, measure_accuracy
 
-_MIN_ORGANIZATIONS = 3
-_MIN_CHANGED_SITES = 3
+_HISTORY_GROWTH_FACTOR = 1.5
+"""The history is checked again once it has grown by this, so that a long run takes linear time."""
 _FIELD_PRIME = 2**31 - 1
 _ABORTS_WITH_MASKED_VECTOR = (
     AbortReason.MISSED_FLOOR,
@@ -55,35 +61,39 @@ def _get_origin(manifest):
     return manifest.signed_base.model if manifest.signed_base else manifest.delta
 
 
-class ShareChecker:
-    """P3. A share is recognized by its value, in any message that a site sends."""
+class ShareRecorder:
+    """Records `SharesRevealed` for each share that it recognizes, by value, in a site's message."""
 
-    def __init__(self):
-        self.revealed_count = 0
-        self._keys_by_site, self._origins_by_share, self._revealed_kinds = {}, {}, {}
+    def __init__(self, record_event):
+        self.revealed_shares = set()
+        """Triples of the machine that owns the secret, the run and whether it is a mask key."""
+        self._record_event = record_event
+        self._keys_by_site, self._origins_by_share, self._positions_by_site = {}, {}, {}
 
     def record_shares(self, site, run, secret, shares):
         keys = self._keys_by_site[site, run]
         public_key = X25519PrivateKey.from_private_bytes(secret.ljust(32)[:32]).public_key()
         is_mask_key = public_key.public_bytes_raw() == keys.mask_key
-        self._origins_by_share.update(dict.fromkeys(shares, ((site, keys.run), is_mask_key)))
+        self._origins_by_share.update(dict.fromkeys(shares, (site, keys.run, is_mask_key)))
 
-    def check_message(self, site, message):
+    def record_message(self, site, message):
         if isinstance(message, KeysAnswer):
             self._keys_by_site[site, message.run] = message
         for data in msgspec.structs.astuple(message):
             if isinstance(data, bytes) and len(data) % SHARE_BYTES == 0:
                 for start in range(0, len(data), SHARE_BYTES):
-                    self._check_share(data[start : start + SHARE_BYTES])
+                    self._record_share(site, data[start : start + SHARE_BYTES])
 
-    def _check_share(self, share):
-        if (origin := self._origins_by_share.get(share)) is not None:
-            owner, is_mask_key = origin
-            self.revealed_count += 1
-            require(
-                self._revealed_kinds.setdefault(owner, is_mask_key) == is_mask_key,
-                f"P3: both kinds of share of {owner[0]} were revealed in one run",
-            )
+    def _record_share(self, sender, share):
+        """A position identifies a machine here, so that the copy of a site has its own."""
+        origin = self._origins_by_share.get(share)
+        if origin is not None and origin not in self.revealed_shares:
+            self.revealed_shares.add(origin)
+            owner, run, is_mask_key = origin
+            position = self._positions_by_site.setdefault(owner, len(self._positions_by_site))
+            bitmap = (1 << position).to_bytes(position // 8 + 1, "little")
+            survivors = b"" if is_mask_key else bitmap
+            self._record_event(events.SharesRevealed(run, sender.name, bitmap, survivors))
 
 
 class SumChecker:
@@ -136,10 +146,13 @@ class SumChecker:
 
 
 class Checker:
+    """Observes one job. At its end, the world calls `check_history` and `check_retention`."""
+
     def __init__(self, replicas, workload, min_survivors, job="default"):
         self.job = job
         self.state, self.manifests, self.attempts, self.survivor_sets = None, [], [], []
-        self.shares, self.sums = ShareChecker(), SumChecker(min_survivors)
+        self.history = events.History()
+        self.shares, self.sums = ShareRecorder(self.record_event), SumChecker(min_survivors)
         self.is_abort_allowed, self.is_exclusion_allowed = False, False
         self.allowed_abort_reasons = set()
         self.faulty_sites = set()
@@ -147,21 +160,32 @@ class Checker:
         self.max_error = 2e-5
         """At the workload's usual magnitude of 2, beyond one unit in the last place."""
         self.opened_vector_attempts = set()
-        self._replicas, self._workload, self._min_survivors = replicas, workload, min_survivors
+        self._replicas, self._workload = replicas, workload
+        self._limits, self._checked_event_count = Limits(len(replicas), min_survivors), 0
         self._started_at_by_run, self._committed_by_run, self._survivors_by_run = {}, {}, {}
         self._plans_by_run = {}
         self._versions_by_reader, self._versions_by_digest = {}, {}
-        self._stored_blobs, self._revealed_sets_by_round, self._values = set(), {}, None
+        self._stored_blobs, self._values = set(), None
 
     @property
     def head_version(self):
         return len(self.manifests) - 1
 
+    def record_event(self, event):
+        self.history.append_event(event)
+
+    def check_history(self):
+        self._checked_event_count = len(self.history.events)
+        violations = check_history(self.history, self._limits)
+        require(not violations, "\n".join(violations))
+
     def check_read(self, reader, manifest_digest):
         version = self._versions_by_digest.get(manifest_digest)
         require(version is not None, f"P1: {reader} read an uncommitted version")
-        require(version >= self._versions_by_reader.get(reader, 0), f"P5: {reader} went backward")
-        self._versions_by_reader[reader] = version
+        if version != self._versions_by_reader.get(reader):
+            self._versions_by_reader[reader] = version
+            name = reader if isinstance(reader, str) else f"{reader} at {reader.host}"
+            self.record_event(events.VersionRead(name, version, manifest_digest))
 
     def check_commit(self, encoded_state, puts):
         previous, state = self.state, decode(encoded_state, ClusterState)
@@ -169,26 +193,30 @@ class Checker:
         if previous is None:
             return self._append_version(state.head)
         if state.head != previous.head:
-            self._check_version(previous, state, puts)
+            self._record_version(previous, state, puts)
         if state.signed_base and state.signed_base != previous.signed_base:
             require(self.is_on_majority(state.signed_base.model), "P6: a base is not stored")
             self._values = self._read_values(state.signed_base.model)
         if previous.attempt and not state.attempt:
             is_recorded = get_attempt_key(previous.attempt.number, self.job) in puts
             require(is_recorded, "P4: an attempt ended without a record")
-            self._check_outcome(state.last_attempt)
+            self._check_outcome(previous.attempt, state.last_attempt)
         if state.attempt and state.attempt.run.phase is Phase.PUBLISH:
+            if state.attempt.number not in self.opened_vector_attempts:
+                self._record_opened_vector(state.attempt.run)
             self.opened_vector_attempts.add(state.attempt.number)
-            self._check_retry_rule(state.attempt.run)
         if state.attempt:
             self._started_at_by_run.setdefault(state.attempt.run.descriptor, state.updated_at)
             self._check_run(state.attempt.run)
             self._check_plan(state.attempt.run)
+        elif len(self.history.events) > _HISTORY_GROWTH_FACTOR * self._checked_event_count:
+            self.check_history()
 
-    def _check_outcome(self, record):
+    def _check_outcome(self, attempt, record):
         self.attempts.append(record)
+        deadline = self._started_at_by_run[attempt.run.descriptor] + attempt.settings.round_seconds
+        self.record_event(events.AttemptEnded(record, deadline))
         reason = record.abort_reason
-        require(reason is not AbortReason.CHECKSUM_MISMATCH, "P2: the unmasked sum is wrong")
         if reason in _ABORTS_WITH_MASKED_VECTOR:
             is_opened = record.attempt in self.opened_vector_attempts
             require(not is_opened, f"privacy: the vector was opened before the abort {reason}")
@@ -255,65 +283,62 @@ class Checker:
                 "small sums: a site is in a later sum, but not in an earlier one",
             )
 
-    def _check_retry_rule(self, run):
-        """It covers the attempts of one round. Every site is its own organization."""
-        descriptor = decode(run.descriptor, Descriptor)
+    def _record_opened_vector(self, run):
+        descriptor, digest = decode(run.descriptor, Descriptor), blake3(run.descriptor).digest()
         sample = parse_indexes(descriptor.sample)
         survivors = frozenset(sample[item] for item in parse_bitmap(run.statement.survivors))
         base = self.state.signed_base or decode(self.manifests[descriptor.base_version], Manifest)
-        round_key = (descriptor.base_digest, base.model.digest)
-        revealed_sets = self._revealed_sets_by_round.setdefault(round_key, set())
-        for revealed in revealed_sets:
-            require(
-                not 0 < len(revealed ^ survivors) < _MIN_ORGANIZATIONS,
-                f"retry rule: two revealed sums expose the sites {set(revealed ^ survivors)}",
-            )
-        revealed_sets.add(survivors)
+        self.record_event(
+            events.SurvivorsProposed(digest, descriptor.base_version, survivors, base.model.digest)
+        )
+        self.record_event(events.SharesRevealed(digest, "committee", b"", b"", opens_vector=True))
 
-    def _check_version(self, previous, state, puts):
-        manifest = decode(state.head, Manifest)
-        require(manifest.version == len(self.manifests), "P1: a version is skipped or replaced")
-        is_linked = manifest.previous_digest == blake3(self.manifests[-1]).digest()
-        require(is_linked, "P1: the version chain is forked")
+    def _record_version(self, previous, state, puts):
+        manifest, base = decode(state.head, Manifest), {"weight": self._values}
+        self._record_copies(manifest)
+        self._append_version(state.head)
         is_recorded = puts.get(get_version_key(manifest.version, self.job)) == state.head
-        for blob in (manifest.model, _get_origin(manifest), manifest.evidence):
-            require(self.is_on_majority(blob), "P1: a version was published before it was stored")
         require(is_recorded, "P1: a version was published without its record")
         require(previous.attempt, "P4: a version was published after its attempt ended")
-        started_at = self._started_at_by_run[previous.attempt.run.descriptor]
-        deadline = started_at + previous.attempt.settings.round_seconds
-        ended_at = state.last_attempt.ended_at  # On the cluster clock, unlike `published_at`.
-        require(ended_at < deadline, "P4: a version was published after its deadline")
+        require(self.shares.revealed_shares, "P3: no revealed share was recognized")
+        require(not state.attempt, "P4: a version was published, but its attempt stays open")
+        is_named = state.last_attempt.version == manifest.version
+        require(is_named, "P4: the attempt's record does not name its version")
 
         evidence = decode(self._read_blob(manifest.evidence), Evidence)
         sample = parse_indexes(decode(evidence.descriptor, Descriptor).sample)
         survivors = [sample[position] for position in parse_bitmap(evidence.statement.survivors)]
-        require(len(survivors) >= self._min_survivors, "P4: too few survivors")
-        require(self.shares.revealed_count, "P3: no revealed share was recognized")
-        expected = self._workload.compute_mean(survivors, manifest.version - 1, self._values)
+        run = blake3(evidence.descriptor).digest()
+        self.record_event(
+            events.VersionAudited(manifest.version, previous.attempt.number, run, tuple(survivors))
+        )
         results = [
-            self._workload.create_result(index, manifest.version - 1, self._values)
+            self._workload.create_result(index, manifest.version - 1, base["weight"])
             for index in survivors
         ]
-        changes = [np.abs(result.model["weight"] - self._values).max() for result in results]
-        changed_count = np.count_nonzero(changes)
-        require(
-            not 0 < changed_count < _MIN_CHANGED_SITES,
-            f"privacy: a version holds the updates of only {changed_count} site(s)",
-        )
-        # M of the accuracy floor is over the survivors, whatever other sites have reported.
-        magnitude = np.average(changes, weights=[result.sample_count for result in results])
-        floor = self.max_error / 2 * magnitude
-        self._append_version(state.head)
-        max_errors = np.minimum(manifest.error_bound, floor + np.spacing(np.abs(self._values)))
-        errors = np.abs(self._values - expected)
-        require(np.all(errors <= max_errors), f"P2: the mean is wrong by {errors.max()}")
+        updates = [PlaintextUpdate(base, result.model, result.sample_count) for result in results]
+        accuracy = measure_accuracy(manifest.version, base, {"weight": self._values}, updates)
+        self.record_event(msgspec.structs.replace(accuracy, accuracy_floor=self.max_error / 2))
         self.survivor_sets.append(set(survivors))
 
+    def _record_copies(self, manifest):
+        """Only the attempt's own blobs are events. A base is named under another attempt."""
+        attempt = manifest.model.attempt
+        own_blobs = [blob for blob in manifest.blobs if blob.attempt == attempt]
+        for replica in self._replicas:
+            digests = frozenset(blob.digest for blob in own_blobs if self._has_copy(replica, blob))
+            self.record_event(events.BlobsListed(attempt, replica.name, digests))
+        self.record_event(events.PublicationObserved(attempt))
+        for blob in {_get_origin(manifest), manifest.evidence}.difference(own_blobs):
+            require(self.is_on_majority(blob), "P1: a version was published before its base")
+
     def _append_version(self, head):
-        self._versions_by_digest[blake3(head).digest()] = len(self.manifests)
+        manifest, digest = decode(head, Manifest), blake3(head).digest()
+        self._versions_by_digest[digest] = manifest.version
         self.manifests.append(head)
-        self._values = self._read_values(decode(head, Manifest).model)
+        self.record_event(events.ManifestSeen(digest, manifest))
+        self.check_read("the store", digest)
+        self._values = self._read_values(manifest.model)
 
     def _read_values(self, blob):
         return safetensors.numpy.load(self._read_blob(blob))["weight"]
@@ -322,14 +347,13 @@ class Checker:
         directory = replica.directory.get_job_directory(self.job) / "blobs"
         return directory / str(blob.attempt) / blob.digest.hex()
 
-    def is_on_majority(self, blob):
+    def _has_copy(self, replica, blob):
         """A copy also counts if an injected fault destroyed it afterward."""
-        copy_count = sum(
-            replica.disk.is_durable(self._get_path(replica, blob))
-            or blob.digest.hex() in replica.disk.destroyed_names
-            for replica in self._replicas
-        )
-        return 2 * copy_count > len(self._replicas)
+        is_durable = replica.disk.is_durable(self._get_path(replica, blob))
+        return is_durable or blob.digest.hex() in replica.disk.destroyed_names
+
+    def is_on_majority(self, blob):
+        return 2 * sum(self._has_copy(item, blob) for item in self._replicas) > len(self._replicas)
 
     def _read_blob(self, blob):
         for replica in self._replicas:

@@ -29,7 +29,7 @@ class JobWorld(World):
         checker = Checker(self.nodes, workload, self.layout.min_survivors, SECOND_JOB)
         # These two recognize a run by its digest, and the hooks that feed them know no job.
         checker.shares, checker.sums = self.checker.shares, self.checker.sums
-        self.checkers = {DEFAULT_JOB: self.checker, SECOND_JOB: checker}
+        self.checkers[SECOND_JOB] = checker
         self.workloads = {DEFAULT_JOB: self.workload, SECOND_JOB: workload}
         self.jobs_by_site = {}
         """By roster index, for the sites that do not run both jobs."""
@@ -40,9 +40,6 @@ class JobWorld(World):
     @property
     def leader(self):
         return self.get_node(self._leader_name)
-
-    def check_read(self, job, reader, head_digest):
-        self.run_check(self.checkers[job].check_read, reader, head_digest)
 
     def _handle_commit(self, node, value):
         entry = decode_entry(value)

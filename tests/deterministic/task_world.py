@@ -62,7 +62,7 @@ class TaskWorld(World):
         ).run()
 
     def check_answer(self, machine, answer):
-        self.checker.shares.check_message(machine, answer)
+        self.checker.shares.record_message(machine, answer)
         if isinstance(answer, KeysAnswer | PartAnswer | RevealAnswer):
             key = (machine, type(answer), answer.run, getattr(answer, "part_index", 0))
             is_repeated = self._first_answers.setdefault(key, answer) == answer

@@ -42,7 +42,7 @@ def test_retries_omit_and_name_a_site_that_masks_incorrectly(monkeypatch, index)
             words[0] ^= 1 << 10
 
     with open_world_at_version_1() as world:
-        world.checker._check_outcome = records.append
+        world.checker._check_outcome = lambda _, record: records.append(record)
         monkeypatch.setattr(quantization, "add_masks", add_corrupt_masks)
         assert world.run_for(1000, lambda: len(records) == 5 or world.checker.head_version == 2)
 
@@ -55,8 +55,8 @@ def test_retries_omit_and_name_a_site_that_masks_incorrectly(monkeypatch, index)
 @mark_known_failure("PROM-25: P3 covers one run, not a round")
 def test_round_reveals_one_kind_of_share_of_each_site():
     with open_world_at_version_1(dataclasses.replace(LAYOUT, parameter_count=2**16)) as world:
-        revealed_kinds = world.checker.shares._revealed_kinds
-        earlier_runs = {run for _, run in revealed_kinds}
+        revealed_shares = world.checker.shares.revealed_shares
+        earlier_runs = {run for _, run, _ in revealed_shares}
         world.workload.scales_by_site[0], world.workload.sample_counts_by_site[0] = 1000, 50_000
         assert world.run_for(300, lambda: world.phase == "upload")
         world.sites[0].crash()
@@ -71,7 +71,7 @@ def test_round_reveals_one_kind_of_share_of_each_site():
 
     kinds = {
         is_mask_key
-        for (site, run), is_mask_key in revealed_kinds.items()
+        for site, run, is_mask_key in revealed_shares
         if site is world.sites[0] and run not in earlier_runs
     }
     if len(kinds) > 1:

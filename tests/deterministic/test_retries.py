@@ -306,7 +306,7 @@ def test_refusal_names_no_missing_site_if_a_result_has_changed():
 
 def test_sites_honor_the_waiver_of_the_authority():
     with open_world_with_aborted_vector(Layout(back_to_back=False)) as world:
-        world.checker._check_retry_rule = lambda run: None
+        world.checker._record_opened_vector = lambda run: None
         for site in world.sites[1:]:
             site.boot()
         assert world.run_for(100, lambda: AbortReason.RETRY_RULE in list_abort_reasons(world))

@@ -73,7 +73,7 @@ def test_small_task_takes_under_two_seconds_and_costs_no_round_anything():
 
         assert world.check_result(record) == ALL_SITES
         assert record.ended_at - record.opened_at < 2
-        assert world.checker.shares.revealed_count
+        assert world.checker.shares.revealed_shares
         world.wait_for_version(world.checker.head_version + 1, 5)
 
 

@@ -19,9 +19,11 @@ from secagg.coordinator.core.main import run_core
 from secagg.coordinator.services import ProcessServices
 from secagg.coordinator.worker.main import run_worker
 from secagg.errors import UnavailableError
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.messages import Report, Status, Withdrawal, WithdrawalReason
 from secagg.protocol.sharing import reports, shares
 from secagg.protocol.wire import encode
+from secagg.simulation.records.history import UploadReceived, UploadStarted
 from secagg.site.agent import SiteAgent
 from secagg.site.models.verification import VerificationCache
 from secagg.site.observer import SiteObserver
@@ -49,7 +51,7 @@ _READ_INTERVAL_SECONDS = 2.0
 class SiteMonitor(SiteObserver):
     def __init__(self, world, machine, checker=None):
         self._world, self._checker, self._machine = world, checker or world.checker, machine
-        self._connection = None
+        self._connection = self._uploading_run = None
 
     def on_connected(self, node_name):
         self._connection = f"connection {next(self._world.scheduler.serial_numbers)}"
@@ -64,7 +66,7 @@ class SiteMonitor(SiteObserver):
 
     async def before_send(self, message):
         if not isinstance(message, Report):
-            self._world.run_check(self._checker.shares.check_message, self._machine, message)
+            self._world.run_check(self._checker.shares.record_message, self._machine, message)
             self._world.run_check(self._checker.sums.check_message, self._machine, message)
         if isinstance(message, Withdrawal) and not self._world.is_refusal_allowed:
             self._world.run_check(
@@ -73,7 +75,16 @@ class SiteMonitor(SiteObserver):
                 f"refusal: {self._machine} refused a request of an honest coordinator",
             )
 
+    async def before_upload_chunk(self, run, offset, size):
+        if run != self._uploading_run:
+            self._uploading_run = run
+            self._checker.record_event(UploadStarted(run, self._get_site_index()))
+
+    def _get_site_index(self):
+        return self._world.site_indexes[self._machine.name]
+
     def on_upload_received(self, run, upload_digest, node_name):
+        self._checker.record_event(UploadReceived(run, self._get_site_index(), upload_digest))
         self._world.on_progress(self._world.get_node(node_name))
 
     def on_version_verified(self, manifest, manifest_digest):
@@ -114,6 +125,7 @@ class World:
         federation, site_ids = write_federation(layout, directory)
         self.federation = federation
         self._create_cluster()
+        self.checkers = {DEFAULT_JOB: self.checker}
         self.sites = [
             self._add_client(federation.get_site_directory(site_id), self._run_site, index)
             for index, site_id in enumerate(site_ids)
@@ -210,8 +222,11 @@ class World:
                 self.check_read(job, reader, state.head_digest)
 
     def check_read(self, job, reader, head_digest):
-        """A world with further jobs has a checker for each."""
-        self.run_check(self.checker.check_read, reader, head_digest)
+        self.run_check(self.checkers[job].check_read, reader, head_digest)
+
+    def check_histories(self):
+        for checker in self.checkers.values():
+            checker.check_history()
 
     async def _run_site(self, machine, index):
         await SiteAgent(
@@ -317,7 +332,10 @@ def open_world(seed, layout, *, log_level=None, world_type=World):
         patch.setattr(reports, "split_elements", record_report_shares)
         patch.setattr(shares, "split_secret", record_shares)
         try:
-            yield world
+            try:
+                yield world
+            finally:  # A violation in the history is the cause of any later failure.
+                world.check_histories()
             world.checker.check_retention()
             world.ledger.check_retention()
         finally:

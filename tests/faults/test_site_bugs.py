@@ -21,7 +21,7 @@ def discard_update_beside_constant_row(record):
 
 
 def omit_survivor(record):
-    record.survivors[3].pop()
+    record.versions[3].survivor_ids.pop()
 
 
 def change_base(record):
@@ -54,9 +54,9 @@ def omit_from_status(record):
 
 
 EXPECTED_VIOLATIONS = {
-    change_one_value: "tensor weight has error",
-    discard_update_beside_constant_row: "tensor transitions has error",
-    omit_survivor: "version 3:",
+    change_one_value: "has max_relative_error",
+    discard_update_beside_constant_row: "has max_relative_error",
+    omit_survivor: "version 3 has max_relative_error",
     change_base: "trained on other values",
     abort_twice: "attempts",
     misname_reason: "expected one of ('training_timed_out',)",

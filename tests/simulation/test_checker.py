@@ -54,11 +54,12 @@ def create_round(version):
         events.ManifestSeen(digest, manifest),
         events.AttemptEnded(create_record(version, version=version)),
         events.VersionAudited(version, version, run, (0, 1, 2)),
-        events.AccuracyMeasured(version, 1e-7, 1e-8, 1e-6),
+        events.AccuracyMeasured(version, 1e-7, 1e-6, changed_site_count=3),
     ]
 
 
 CORRECT = [*create_round(1), *create_round(2), events.ChainListed(tuple(map(get_digest, range(3))))]
+LAST_MANIFEST = events.History(CORRECT).get_manifests()[2]
 ABORT = events.AttemptEnded(create_record(3, abort_reason=AbortReason.TOO_FEW_SURVIVORS))
 
 
@@ -97,10 +98,10 @@ OUTLIER_ABORT = [
 ]
 
 
-def create_opened_vector(attempt, survivors):
+def create_opened_vector(attempt, survivors, base_model_digest=b""):
     run = f"run-{attempt}".encode()
     return [
-        events.SurvivorsProposed(run, 2, frozenset(survivors)),
+        events.SurvivorsProposed(run, 2, frozenset(survivors), base_model_digest),
         events.SharesRevealed(run, 1, b"\xff", b"\xff", opens_vector=True),
         create_abort(attempt, AbortReason.DEADLINE_PASSED),
     ]
@@ -118,7 +119,7 @@ def create_deferral(attempt, base_version):
 MISSED_FLOOR = [*CORRECT, *create_fault("a", 302, 304), create_abort(3, AbortReason.MISSED_FLOOR)]
 INJECTED_VIOLATIONS = {
     "double_count": (
-        change_last(events.AccuracyMeasured, max_abs_error=0.1, max_excess_error=0.1),
+        change_last(events.AccuracyMeasured, max_abs_error=2e-6),
         "P2: version 2 differs from the average",
     ),
     "survivor_count_mismatch": (
@@ -132,6 +133,30 @@ INJECTED_VIOLATIONS = {
     "accuracy_floor": (
         change_last(events.AccuracyMeasured, max_relative_error=2e-5),
         "P2: version 2 has max_relative_error",
+    ),
+    "accuracy_floor_of_one_version": (
+        change_last(events.AccuracyMeasured, accuracy_floor=5e-7),
+        "P2: version 2 has max_relative_error",
+    ),
+    "wrong_checksum": (
+        [*CORRECT, create_abort(3, AbortReason.CHECKSUM_MISMATCH)],
+        "P2: attempt 3 summed honest uploads to a wrong checksum",
+    ),
+    "two_changed_sites": (
+        change_last(events.AccuracyMeasured, changed_site_count=2),
+        "P3: version 2 holds the updates of only 2",
+    ),
+    "broken_link": (
+        change_last(events.ManifestSeen, manifest=replace(LAST_MANIFEST, previous_digest=b"other")),
+        "P1: version 2 does not link to version 1",
+    ),
+    "version_of_an_aborted_attempt": (
+        change_last(events.AttemptEnded, record=create_record(2)),
+        "P4: attempt 2 aborted, but its version was published",
+    ),
+    "publication_at_the_exact_deadline": (
+        change_last(events.AttemptEnded, deadline=210.0),
+        "P4: attempt 2 ended after 10.0 s",
     ),
     "untouched_value_changed": (
         change_last(events.AccuracyMeasured, drifted_count=1),
@@ -235,6 +260,11 @@ ALLOWED = {
         events.AttemptPlanned(3, (0, 1, 2, 3), is_feasible=False),
     ],
     "missed_floor_after_a_dropout": [*MISSED_FLOOR, events.SiteDropped(3, 0)],
+    "sums_on_two_bases": [
+        *CORRECT,
+        *create_opened_vector(3, range(8)),
+        *create_opened_vector(4, range(7), b"replacement"),
+    ],
     "retry_without_three_sites": [
         *CORRECT,
         *create_opened_vector(3, range(8)),

@@ -7,8 +7,13 @@ import pytest
 from safetensors.numpy import save
 
 from secagg.protocol.vector.model import Model
-from secagg.simulation.audit import summarize_accuracy
-from secagg.simulation.records.oracle import TensorComparison, compare_with_average
+from secagg.simulation.records.oracle import (
+    PlaintextUpdate,
+    TensorComparison,
+    compare_with_average,
+    measure_accuracy,
+    summarize_accuracy,
+)
 from secagg.simulation.workload.scenario import parse_scenario
 from secagg.simulation.workload.update_sources import create_update_source
 from secagg.site.training import TrainedUpdate, TrainResult
@@ -35,7 +40,7 @@ def read_update(model, update, start=0):
     return values[start:]
 
 
-def measure_accuracy(name, directory, summed_sites, shard_count=1):
+def measure_files(name, directory, summed_sites, shard_count=1):
     """Publish the average of `summed_sites`, and compare it with that of all three sites."""
     source, model = create_source(name, directory)
     updates = [source.create_update(model, 0, *item) for item in enumerate(SAMPLE_COUNTS)]
@@ -63,7 +68,7 @@ def measure_accuracy(name, directory, summed_sites, shard_count=1):
 
 @pytest.mark.parametrize("name", SOURCES)
 def test_oracle_accepts_the_rounded_average(name, tmp_path):
-    accuracy = measure_accuracy(name, tmp_path, [0, 1, 2], shard_count=3)
+    accuracy = measure_files(name, tmp_path, [0, 1, 2], shard_count=3)
 
     assert 0 < accuracy.max_abs_error < 1e-6
     assert accuracy.max_relative_error == 0
@@ -72,10 +77,10 @@ def test_oracle_accepts_the_rounded_average(name, tmp_path):
 @pytest.mark.parametrize("name", SOURCES)
 @pytest.mark.parametrize("summed_sites", [[0, 0, 1, 2], [1, 2]], ids=["double_count", "omission"])
 def test_oracle_detects_a_wrong_average(name, summed_sites, tmp_path):
-    accuracy = measure_accuracy(name, tmp_path, summed_sites)
+    accuracy = measure_files(name, tmp_path, summed_sites)
 
     assert accuracy.max_relative_error > 1e-2
-    assert accuracy.max_excess_error > 1e-4
+    assert accuracy.max_abs_error > 1e-4
 
 
 @pytest.mark.parametrize("name", SOURCES)
@@ -149,3 +154,46 @@ def test_oracle_detects_errors_below_the_floor(
         expected_drifted_count,
         is_sign_wrong,
     )
+
+
+def create_model(*values):
+    return {"weight": np.float32(values)}
+
+
+def measure_in_memory(base, published, *results):
+    updates = [PlaintextUpdate(base, trained, sample_count) for trained, sample_count in results]
+    return measure_accuracy(1, base, published, updates)
+
+
+@pytest.mark.parametrize(
+    ("published", "is_correct"),
+    [
+        pytest.param(create_model(5, 3), True, id="weighted"),
+        pytest.param(create_model(4, 2), False, id="unweighted"),
+        pytest.param(create_model(6, 4), False, id="survivor_missing"),
+        pytest.param(create_model(5, 3.0001), False, id="above_tolerance"),
+        pytest.param(create_model(5, np.nan), False, id="nan"),
+    ],
+)
+def test_model_in_memory_must_be_the_weighted_average(published, is_correct):
+    base = create_model(1, 0)
+    results = [(create_model(2, 0), 1), (create_model(6, 4), 3)]
+
+    accuracy = measure_in_memory(base, published, *results)
+
+    assert accuracy.max_relative_error == 0 if is_correct else accuracy.max_relative_error > 1e-5
+    assert accuracy.changed_site_count == 2
+
+
+@pytest.mark.parametrize(
+    ("published", "expected_drifted_count", "is_sign_wrong"),
+    [(create_model(1e6, 0, 1), 0, True), (create_model(1e6, 0.01, 1.1), 1, False)],
+)
+def test_errors_below_the_floor_are_detected_in_memory(
+    published, expected_drifted_count, is_sign_wrong
+):
+    accuracy = measure_in_memory(create_model(1, 1, 1), published, (create_model(1e6, 0.01, 1), 1))
+
+    assert accuracy.max_relative_error < 1e-5
+    assert accuracy.drifted_count == expected_drifted_count
+    assert accuracy.has_wrong_sign == is_sign_wrong

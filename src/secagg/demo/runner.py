@@ -7,15 +7,17 @@ from safetensors.numpy import load_file
 
 from secagg import forecaster
 from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
-from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.client import ClusterClient, Version
 from secagg.concurrency import run_until_first_returns, wait_until_cancelled
 from secagg.demo.display import Display
-from secagg.demo.oracle import MAX_RELATIVE_ERROR, OracleMismatchError, verify_average
 from secagg.demo.sites import SiteGroup
 from secagg.errors import SecaggError
 from secagg.protocol.kernel import get_backend_name
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
+from secagg.simulation.records.checker import ACCURACY_FLOOR, Limits, check_history
+from secagg.simulation.records.history import History, UploadStarted
+from secagg.simulation.records.oracle import measure_accuracy
 
 PARAMETER_COUNT = 20_000
 SITE_COUNT = 24
@@ -145,25 +147,37 @@ class _Demo:
 
     async def _verify_versions(self, client: ClusterClient) -> forecaster.Model:
         model, path = forecaster.create_model(self._config), self._federation.path / "model"
+        history = History()
         for version in range(1, VERSION_COUNT + 1):
             await self._wait_for_version(version)
             client.watermark.record_version(version)  # A replica that lags is then retried.
             listed = (await client.list_versions(version))[0]
             await client.download_model(path, version)
             base, model = model, load_file(path)
+            error = self._check_version(history, listed, base, model)
             progress, survivor_ids = self._sites.rounds[version], listed.survivor_ids
-            if unknown_ids := set(survivor_ids) - progress.uploading_sites:
-                raise OracleMismatchError(
-                    f"version {version} lists survivors {sorted(unknown_ids)} that sent no upload"
-                )
-            updates = [progress.updates[site_id] for site_id in survivor_ids]
-            error = verify_average(version, base, model, updates)
             self._display.print_event(
                 f"version {version}: {len(survivor_ids)} of {SITE_COUNT} sites counted, "
                 f"{len(progress.lost_sites)} lost after upload, "
                 f"loss {listed.manifest.metrics['loss']:.4f}, oracle error {error:.0e}"
             )
         return model
+
+    def _check_version(
+        self, history: History, listed: Version, base: forecaster.Model, model: forecaster.Model
+    ) -> float:
+        """Append the version to `history`, check all promises, and return its relative error."""
+        version, site_ids = listed.manifest.version, list(self._datasets)
+        progress, run = self._sites.rounds[version], listed.manifest_digest
+        for site_id in progress.uploading_sites:
+            history.append_event(UploadStarted(run, site_ids.index(site_id)))
+        history.append_version(listed.manifest, run, run, map(site_ids.index, listed.survivor_ids))
+        # The checker reports a survivor that has not trained, because it has not uploaded either.
+        updates = [progress.updates[key] for key in listed.survivor_ids if key in progress.updates]
+        history.append_event(accuracy := measure_accuracy(version, base, model, updates))
+        if violations := check_history(history, Limits(len(self.cluster.nodes), MIN_SURVIVORS)):
+            raise SecaggError("\n".join(violations))
+        return accuracy.max_relative_error
 
     def print_comparison(self, model: forecaster.Model) -> None:
         display, sites = self._display, list(self._datasets.values())
@@ -189,6 +203,6 @@ class _Demo:
         display.print_line()
         display.print_line(
             f"All {VERSION_COUNT} versions match the float64 average of their survivors' updates "
-            f"within {MAX_RELATIVE_ERROR:.0e}.",
+            f"within {ACCURACY_FLOOR:.0e}.",
             "green",
         )

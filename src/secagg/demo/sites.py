@@ -10,12 +10,12 @@ from numpy.typing import ArrayLike
 
 from secagg.administration.directories import FederationDirectory
 from secagg.concurrency import Notifier, run_until_first_returns, wait_until_cancelled
-from secagg.demo.oracle import PlaintextUpdate
 from secagg.forecaster import Model, SiteData, train_model
 from secagg.protocol import messages, wire
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.vector.model import Model as StoredModel
 from secagg.protocol.vector.update import Update
+from secagg.simulation.records.oracle import PlaintextUpdate
 from secagg.site.agent import SiteAgent
 from secagg.site.observer import SiteObserver
 from secagg.site.training import TrainContext, TrainerRunner, TrainResult

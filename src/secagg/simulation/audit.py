@@ -18,7 +18,7 @@ from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.records import history as events
 from secagg.simulation.records.channel import Channel, CompareVersion, VersionCompared, start_worker
 from secagg.simulation.records.history import History
-from secagg.simulation.records.oracle import TensorComparison
+from secagg.simulation.records.oracle import TensorComparison, summarize_accuracy
 from secagg.simulation.workload.population import Population
 from secagg.simulation.workload.scenario import Scenario
 from secagg.storage.blobs import BlobStore
@@ -64,19 +64,6 @@ async def audit_versions(
         history.append_event(summarize_accuracy(audit.version, comparisons, magnitudes))
     for channel in channels:
         channel.close()
-
-
-def summarize_accuracy(
-    version: int, comparisons: Sequence[TensorComparison], magnitudes: Sequence[float]
-) -> events.AccuracyMeasured:
-    return events.AccuracyMeasured(
-        version,
-        max(comparison.max_abs_error for comparison in comparisons),
-        max(comparison.excess_error for comparison in comparisons),
-        max(map(TensorComparison.get_relative_error, comparisons, magnitudes)),
-        drifted_count=sum(comparison.drifted_count for comparison in comparisons),
-        has_wrong_sign=any(map(TensorComparison.has_wrong_sign, comparisons)),
-    )
 
 
 async def _receive_shard(channel: Channel, log_path: Path) -> list[TensorComparison]:

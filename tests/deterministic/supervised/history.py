@@ -13,7 +13,10 @@ from secagg.cluster.rebuild_rules import is_recovery_entry
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.wire import decode
+from secagg.simulation.records import history as events
 from tests.deterministic.checker import Checker, require
+
+_SITE_EVENT_TYPES = (events.SharesRevealed, events.UploadStarted, events.UploadReceived)
 
 
 @dataclass(eq=False)
@@ -67,12 +70,19 @@ class RecoverableChecker(Checker):
         super().check_retention()
 
     def adopt_recovery(self, state, manifests):
+        """Check the history so far, and start another. No recovery undoes what sites sent."""
+        self.check_history()
         self._versions_by_reader.clear()
         self.discarded_digests.update(self._versions_by_digest)
         self.state, self.manifests = state, list(manifests)
         self._versions_by_digest = {blake3(item).digest(): i for i, item in enumerate(manifests)}
         self._values = self._read_values(decode(state.head, Manifest).model)
-        self._revealed_sets_by_round.clear()
+        self.history = events.History(
+            event for event in self.history.events if isinstance(event, _SITE_EVENT_TYPES)
+        )
+        for item in manifests:
+            self.record_event(events.ManifestSeen(blake3(item).digest(), decode(item, Manifest)))
+        self.check_read("the store", blake3(state.head).digest())
 
 
 class HistoryChecker:

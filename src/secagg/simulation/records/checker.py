@@ -1,4 +1,9 @@
-"""Checks of the promises P1 to P7 over a recorded history. Each violation is one line of text."""
+"""Checks of the promises P1 to P7 over a recorded history. Each violation is one line of text.
+
+The simulator, the deterministic tests, the demo and the benchmarks all call `check_history`.
+A check applies to the events that a runner has recorded, so a runner may omit any type of event.
+Only `benchmarks/promise_check` has checks of its own, so that it stays independent.
+"""
 
 import itertools
 import math
@@ -16,6 +21,7 @@ from secagg.simulation.workload.scenario import Scenario
 ACCURACY_FLOOR, SLOW_LINK_ACCURACY_FLOOR = 1e-5, 1e-4
 _SLOW_ROUND_FRACTION = 1 / 8
 """A link counts as slow from a third of the upload window, and may be measured at half its rate."""
+_MIN_CHANGED_SITES = 3
 RECOVERY_SECONDS = 10.0
 """Time after the end of a fault in which its replicas may not be able to vote yet."""
 
@@ -26,7 +32,7 @@ Interval = tuple[float, float]
 class Limits:
     replica_count: int
     min_survivors: int
-    max_attempt_seconds: float
+    max_attempt_seconds: float = math.inf
     accuracy_floor: float = ACCURACY_FLOOR
 
     @property
@@ -53,6 +59,7 @@ def check_history(history: History, limits: Limits) -> list[str]:
         ("P2", _check_averages(history, limits)),
         ("P3", _check_shares(history)),
         ("P3", _check_retries(history)),
+        ("P3", _check_changed_sites(history)),
         ("P4", _check_outcomes(history, limits)),
         ("P5", _check_read_order(history)),
         ("P6", _check_fault_tolerance(history, limits)),
@@ -119,7 +126,7 @@ def _check_averages(history: History, limits: Limits) -> Iterator[str]:
             )
     for accuracy in history.list_events(events.AccuracyMeasured):
         error_bound = manifests[accuracy.version].error_bound
-        if not accuracy.max_excess_error <= error_bound:
+        if not accuracy.max_abs_error <= error_bound:
             yield (
                 f"version {accuracy.version} differs from the average of its survivors by "
                 f"{accuracy.max_abs_error:.3g}, expected at most error_bound={error_bound:.3g}"
@@ -134,8 +141,9 @@ def _check_averages(history: History, limits: Limits) -> Iterator[str]:
             yield f"attempt {record.attempt} summed honest uploads to a wrong checksum"
 
 
-def _check_accuracy_floor(history: History, floor: float) -> Iterator[str]:
+def _check_accuracy_floor(history: History, default_floor: float) -> Iterator[str]:
     for accuracy in history.list_events(events.AccuracyMeasured):
+        floor = accuracy.accuracy_floor or default_floor
         if not accuracy.max_relative_error <= floor:
             yield (
                 f"version {accuracy.version} has max_relative_error="
@@ -161,20 +169,26 @@ def _check_shares(history: History) -> Iterator[str]:
             yield f"site {upload.site} sent two vectors under the masks of run {upload.run.hex()}"
 
 
-def _list_opened_vectors(history: History) -> dict[int, set[frozenset[int]]]:
-    """Return the survivor sets whose vector a member helped to open, by base version."""
+def _list_opened_vectors(history: History) -> dict[tuple[int, bytes], set[frozenset[int]]]:
+    """Return the survivor sets whose vector a member helped to open, by base version and model."""
     runs = {item.run for item in history.list_events(events.SharesRevealed) if item.opens_vector}
-    site_sets: dict[int, set[frozenset[int]]] = defaultdict(set)
+    site_sets: dict[tuple[int, bytes], set[frozenset[int]]] = defaultdict(set)
     for proposal in history.list_events(events.SurvivorsProposed):
         if proposal.run in runs:
-            site_sets[proposal.base_version].add(proposal.survivors)
+            site_sets[proposal.base_version, proposal.base_model_digest].add(proposal.survivors)
     return site_sets
 
 
 def _check_retries(history: History) -> Iterator[str]:
-    for base_version, site_sets in _list_opened_vectors(history).items():
+    for (base_version, _), site_sets in _list_opened_vectors(history).items():
         if can_isolate_sites(list(site_sets)):
             yield f"the sums that were opened for version {base_version + 1} isolate a site or two"
+
+
+def _check_changed_sites(history: History) -> Iterator[str]:
+    for accuracy in history.list_events(events.AccuracyMeasured):
+        if 0 < (count := accuracy.changed_site_count) < _MIN_CHANGED_SITES:
+            yield f"version {accuracy.version} holds the updates of only {count} site(s)"
 
 
 def _check_outcomes(history: History, limits: Limits) -> Iterator[str]:
@@ -186,12 +200,14 @@ def _check_outcomes(history: History, limits: Limits) -> Iterator[str]:
                 f"expected at least min_survivors={limits.min_survivors}"
             )
     fault_intervals = _list_fault_intervals(history, 1, RECOVERY_SECONDS)
-    for record in history.list_records():
+    for event in history.list_events(events.AttemptEnded):
+        record = event.record
         if record.version is None and record.attempt in audits:
             yield f"attempt {record.attempt} aborted, but its version was published"
         seconds = record.ended_at - record.opened_at
         is_disturbed = _overlaps_any((record.opened_at, record.ended_at), fault_intervals)
-        if seconds > limits.max_attempt_seconds and (record.version or not is_disturbed):
+        is_late = seconds > limits.max_attempt_seconds and (record.version or not is_disturbed)
+        if is_late or (record.version and event.deadline and record.ended_at >= event.deadline):
             yield f"attempt {record.attempt} ended after {seconds:.1f} s, past its deadline"
     read_times = history.get_first_read_times()
     outages = _list_fault_intervals(history, limits.majority_size, 0.0, counts_degraded=False)
@@ -202,7 +218,7 @@ def _check_outcomes(history: History, limits: Limits) -> Iterator[str]:
 
 
 def _check_read_order(history: History) -> Iterator[str]:
-    highest_versions: dict[int, int] = {}
+    highest_versions: dict[int | str, int] = {}
     for read in history.list_events(events.VersionRead):
         highest = highest_versions.get(read.site, 0)
         if read.version < highest:
@@ -236,7 +252,7 @@ def _list_excused_attempts(history: History, limits: Limits) -> set[int]:
     plans = history.list_events(events.AttemptPlanned)
     attempts = {plan.attempt for plan in plans if not plan.is_feasible}
     attempts_with_dropouts = {item.attempt for item in history.list_events(events.SiteDropped)}
-    opened_versions = _list_opened_vectors(history).keys()
+    opened_versions = {version for version, _ in _list_opened_vectors(history)}
     outages = _list_fault_intervals(history, limits.majority_size, RECOVERY_SECONDS)
     aborted_versions: set[int] = set()
     has_deferred = False

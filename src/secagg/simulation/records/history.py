@@ -1,4 +1,6 @@
-"""The recorded history of a simulation: what sites sent and read, and what replicas stored.
+"""The recorded history of a run: what sites sent and read, and what replicas stored.
+
+The simulator, the deterministic tests, the demo and the benchmarks all record this format.
 
 Times are Unix seconds of one machine. `site` is a roster index and `run` a descriptor digest.
 Events of one site are in order. No event holds a key, a share or an update.
@@ -112,20 +114,23 @@ class SurvivorsProposed(Event, frozen=True):
     run: bytes
     base_version: int
     survivors: frozenset[int]
+    base_model_digest: bytes = b""
+    """Separates the rounds on one version. A runner that never replaces a base may omit it."""
 
 
 class SharesRevealed(Event, frozen=True):
     """`site` sent self-mask shares of `survivors`, and mask key shares of other `participants`."""
 
     run: bytes
-    site: int
+    site: int | str
     participants: bytes
     survivors: bytes
     opens_vector: bool = False
 
 
 class VersionRead(Event, frozen=True):
-    site: int
+    site: int | str
+    """A reader that is not a site, such as a node's process, has a unique name instead."""
     version: int
     manifest_digest: bytes
 
@@ -160,6 +165,8 @@ class AttemptPlanned(Event, frozen=True):
 
 class AttemptEnded(Event, frozen=True):
     record: AttemptRecord
+    deadline: float | None = None
+    """The exact deadline on the cluster clock, if the runner has seen the attempt's state."""
 
 
 class BlobsListed(Event, frozen=True):
@@ -213,12 +220,15 @@ class BlobLost(Event, frozen=True):
 class AccuracyMeasured(Event, frozen=True):
     version: int
     max_abs_error: float
-    max_excess_error: float
-    """The largest error beyond one unit in the last place of its tensor's largest value."""
     max_relative_error: float
+    """Beyond one unit in the last place, and relative to the tensor's mean update magnitude."""
     drifted_count: int = 0
     """The values that no survivor changed, and that differ from the base."""
     has_wrong_sign: bool = False
+    changed_site_count: int = 0
+    """The number of survivors that changed any value."""
+    accuracy_floor: float | None = None
+    """The limit of `max_relative_error` for this version, if it differs from that of the run."""
 
 
 class UsageSampled(Event, frozen=True):
@@ -286,6 +296,14 @@ class History:
     def append_event(self, event: Event) -> None:
         self.events.append(event)
         self._events_by_type[type(event)].append(event)
+
+    def append_version(
+        self, manifest: Manifest, manifest_digest: bytes, run: bytes, survivors: Iterable[int]
+    ) -> None:
+        """Record a version that a client has listed, with the roster indexes of its survivors."""
+        self.append_event(ManifestSeen(manifest_digest, manifest))
+        attempt = manifest.model.attempt
+        self.append_event(VersionAudited(manifest.version, attempt, run, tuple(survivors)))
 
     def list_events(self, event_type: type[EventT]) -> list[EventT]:
         return self._events_by_type[event_type]

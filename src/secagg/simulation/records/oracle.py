@@ -1,11 +1,15 @@
 """The float64 weighted average of plaintext updates, compared with a published model.
 
 It shares no code with the aggregation path: models are parsed by the safetensors library, and
-magnitudes are measured here, not taken from the updates.
+magnitudes are measured here, not taken from the updates. `measure_accuracy` compares models in
+memory. For large models, each of several processes runs `compare_with_average` on a part of the
+files, and `summarize_accuracy` combines their results.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -14,11 +18,13 @@ from safetensors import safe_open
 
 from secagg.protocol.vector.model import Segment
 from secagg.protocol.vector.update import Update
+from secagg.simulation.records.history import AccuracyMeasured
 
 _TILE_SIZE = 2**16
 _MAX_REPORTED_ERROR = 1e300
 """Stands in for NaN and infinity, which JSON cannot represent."""
 
+Arrays = Mapping[str, NDArray[Any]]
 Range = tuple[float, float]
 _EMPTY_RANGE = (_MAX_REPORTED_ERROR, -_MAX_REPORTED_ERROR)
 
@@ -70,6 +76,52 @@ class TensorComparison(msgspec.Struct, frozen=True):
         return min(self.excess_error / magnitude, _MAX_REPORTED_ERROR)
 
 
+@dataclass(frozen=True, repr=False)
+class PlaintextUpdate:
+    """What one survivor's trainer received and returned."""
+
+    base: Arrays
+    trained: Arrays
+    sample_count: int
+
+
+def measure_accuracy(
+    version: int, base: Arrays, published: Arrays, updates: Sequence[PlaintextUpdate]
+) -> AccuracyMeasured:
+    weights = np.array([update.sample_count for update in updates], np.float64)
+    comparisons = []
+    for name, base_values in base.items():
+        trained = np.array([update.trained[name].ravel() for update in updates], np.float64)
+        differences = trained - [update.base[name].ravel() for update in updates]
+        comparisons.append(
+            _compare_values(
+                base_values.ravel(),
+                published[name].ravel(),
+                np.average(differences, axis=0, weights=weights),
+                np.abs(differences).max(axis=1).tobytes(),
+                np.logical_or.reduce(differences != 0),
+                _measure_range(trained),
+            )
+        )
+    magnitudes = [comparison.get_mean_magnitude(weights) for comparison in comparisons]
+    return summarize_accuracy(version, comparisons, magnitudes)
+
+
+def summarize_accuracy(
+    version: int, comparisons: Sequence[TensorComparison], magnitudes: Sequence[float]
+) -> AccuracyMeasured:
+    """`magnitudes` holds the survivors' mean update magnitude for each of `comparisons`."""
+    site_magnitudes = np.max([np.frombuffer(item.site_magnitudes) for item in comparisons], axis=0)
+    return AccuracyMeasured(
+        version,
+        max(comparison.max_abs_error for comparison in comparisons),
+        max(map(TensorComparison.get_relative_error, comparisons, magnitudes)),
+        drifted_count=sum(comparison.drifted_count for comparison in comparisons),
+        has_wrong_sign=any(map(TensorComparison.has_wrong_sign, comparisons)),
+        changed_site_count=int(np.count_nonzero(site_magnitudes)),
+    )
+
+
 def compare_with_average(
     base_path: Path,
     published_path: Path,
@@ -93,25 +145,38 @@ def compare_with_average(
             if start < stop:
                 segment = Segment(tensor_index, start, stop, vector_offset + start)
                 base_values = base.get_slice(name)[first_row:stop_row].ravel()
-                average, magnitudes, is_touched = _compute_average(updates, segment)
-                expected = base_values + average
-                actual = published.get_slice(name)[first_row:stop_row].ravel()
-                errors = np.nan_to_num(np.abs(actual - expected), nan=_MAX_REPORTED_ERROR)
-                excess = (errors - np.spacing(np.abs(expected).astype(actual.dtype))).max(initial=0)
-                is_changed = (actual != base_values) | (
-                    np.signbit(actual) != np.signbit(base_values)
-                )
-                comparison = TensorComparison(
-                    float(errors.max()),
-                    float(excess),
-                    magnitudes,
-                    int(np.count_nonzero(is_changed & ~is_touched)),
+                comparison = _compare_values(
+                    base_values,
+                    published.get_slice(name)[first_row:stop_row].ravel(),
+                    *_compute_average(updates, segment),
                     _measure_returned_range(updates, segment, base_values),
-                    _measure_range(np.nan_to_num(actual)),
                 )
             comparisons.append(comparison)
             vector_offset += row_count * row_size
     return comparisons
+
+
+def _compare_values(
+    base: NDArray[np.floating],
+    published: NDArray[np.floating],
+    average_update: NDArray[np.float64],
+    site_magnitudes: bytes,
+    is_touched: NDArray[np.bool_],
+    returned_range: Range,
+) -> TensorComparison:
+    expected = base + average_update
+    errors = np.nan_to_num(np.abs(published - expected), nan=_MAX_REPORTED_ERROR)
+    # At a power of two, the two values have different units in the last place. The smaller counts.
+    spacing = np.spacing(np.fmin(np.abs(expected).astype(published.dtype), np.abs(published)))
+    is_changed = (published != base) | (np.signbit(published) != np.signbit(base))
+    return TensorComparison(
+        float(errors.max()),
+        float((errors - spacing).max(initial=0)),
+        site_magnitudes,
+        int(np.count_nonzero(is_changed & ~is_touched)),
+        returned_range,
+        _measure_range(np.nan_to_num(published)),
+    )
 
 
 def _measure_returned_range(
