@@ -30,7 +30,9 @@ def lock_ports(replica_count, format_version=1):
 def extract_archive(path, replica_count, format_version=1):
     name = f"format-{format_version}-replicas-{replica_count}.tar.xz"
     with tarfile.open(Path(__file__).with_name(name)) as archive:
-        archive.extractall(path, filter="tar")
+        # Debian 12 has Python 3.11.2, whose `extractall` lacks the parameter `filter`.
+        archive.extraction_filter = getattr(tarfile, "tar_filter", None)
+        archive.extractall(path)
     return FederationDirectory(path)
 
 
