@@ -232,7 +232,7 @@ class Transport(asyncio.Transport):
         elif self._is_reset:
             return self._send_reset()
         self._unread.append(segment)
-        if self._batcher is None:
+        if self._batcher is None or segment is _FIN or segment is _RESET:
             self.loop.call_soon(self._read_segments)
         else:
             self.loop.call_later(self._batcher.get_delay_seconds(), self._read_segments)

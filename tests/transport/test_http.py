@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import http.client
 import os
 import random
 import socket
@@ -335,6 +336,49 @@ def test_bytes_of_a_stalled_body_are_yielded(run_scenario):
         with await asyncio.to_thread(send_body_prefix, client.ssl_context, endpoint, size) as sock:
             await recorder.wait_for_size(size)
             await asyncio.to_thread(sock.sendall, BYPASSED_BODY[size:])
+            response = await asyncio.to_thread(sock.recv, 4096)
+        assert response.startswith(b"HTTP/1.1 200")
+        assert recorder.received == BYPASSED_BODY
+
+    run_scenario(recorder.receive_body, scenario)
+
+
+@pytest.mark.parametrize(
+    ("size", "expected_connection_count"), [(2**21 + 1, 1), (8 * 2**20, 1), (16 * 2**20, 3)]
+)
+def test_only_a_large_bypassed_body_ends_its_connection(
+    run_scenario, size, expected_connection_count
+):
+    recorder, transports = BodyRecorder(), set()
+
+    async def receive_body(request):
+        transports.add(request.transport)
+        return await recorder.receive_body(request)
+
+    def send_bodies(context, endpoint):
+        """aiohttp also closes a connection whose response precedes the end of its writer task."""
+        connection = http.client.HTTPSConnection(endpoint.host, endpoint.port, context=context)
+        with contextlib.closing(connection):
+            for seed in range(3):
+                connection.request("POST", "/", body := random.Random(seed).randbytes(size))
+                assert connection.getresponse().read() == b"received"
+                assert recorder.received == body
+
+    async def scenario(client, endpoint):
+        await asyncio.to_thread(send_bodies, client.ssl_context, endpoint)
+
+    run_scenario(receive_body, scenario)
+
+    assert len(transports) == expected_connection_count
+
+
+def test_bytes_behind_a_bypassed_body_end_its_connection(run_scenario):
+    recorder, size = BodyRecorder(), len(BYPASSED_BODY) - 10
+
+    async def scenario(client, endpoint):
+        with await asyncio.to_thread(send_body_prefix, client.ssl_context, endpoint, size) as sock:
+            await recorder.wait_for_size(size)
+            sock.sendall(BYPASSED_BODY[size:] + b"GET /")
             response = await asyncio.to_thread(sock.recv, 4096)
         assert b"Connection: close" in response
         assert recorder.received == BYPASSED_BODY

@@ -147,10 +147,13 @@ def test_batched_connection_is_read_only_once_it_leaves_the_batch(run_scenario):
     run_scenario(scenario)
 
 
+@pytest.mark.parametrize("delay_seconds", [0.001, 1e9])
 @pytest.mark.parametrize("close_socket", [reset_socket, socket.socket.close], ids=["reset", "eof"])
-def test_batched_connections_deliver_every_byte_and_their_end(run_scenario, close_socket):
+def test_batched_connections_deliver_every_byte_and_their_end(
+    run_scenario, close_socket, delay_seconds
+):
     async def scenario(harness):
-        batcher = ReadBatcher(lambda: 0.001)
+        batcher = ReadBatcher(lambda: delay_seconds)
         for _ in range(2):  # The batcher becomes idle, and a descriptor is used again.
             connections = [await harness.connect() for _ in range(3)]
             for client, protocol in connections:

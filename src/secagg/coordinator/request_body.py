@@ -12,7 +12,10 @@ from secagg.protocol.wire import BytesLike
 from secagg.transport.tls_server import TlsTransport
 
 _MIN_BYPASSED_BYTES = 2**20
-"""A bypass costs the client a new connection, which a smaller body would not repay."""
+"""A smaller body would not repay the setup of a bypass."""
+_MAX_SKIPPED_BYTES = 8 * 2**20
+"""Up to this size, advancing the parser costs the server less than the client's next handshake."""
+_FILLER = bytes(2**16)
 _IS_PARSER_BYPASSED = web.RequestKey("is_parser_bypassed", bool)
 
 
@@ -21,6 +24,14 @@ async def close_after_bypass(request: web.Request, response: web.StreamResponse)
     if request.get(_IS_PARSER_BYPASSED):
         response.force_close()
         response.headers["Connection"] = "close"
+
+
+def _advance_parser(request: web.Request, bypassed_size: int) -> None:
+    """Pass `bypassed_size` zeros through the parser, so that the connection stays usable."""
+    for offset in range(0, bypassed_size, len(_FILLER)):
+        request.protocol.data_received(_FILLER[: bypassed_size - offset])
+        request.content.read_nowait()
+    request[_IS_PARSER_BYPASSED] = not request.content.at_eof()
 
 
 async def iterate_body(
@@ -43,16 +54,20 @@ async def iterate_body(
         yield parsed
         return
     request[_IS_PARSER_BYPASSED] = True
+    bypassed_size = remaining_size
     with transport.bypass_protocol():
         if parsed:
             yield parsed
         del parsed
-        while remaining_size:
+        while remaining_size > 0:
             delay_seconds = get_aligned_delay(interval_seconds)
             if delay_seconds < interval_seconds / 2:  # A fast body then still fills its chunk.
                 delay_seconds += interval_seconds
             async with transport.receive_chunk(remaining_size, delay_seconds) as records:
-                # The connection closes after the response, so any bytes behind the body are lost.
-                if data := records[:remaining_size]:
-                    remaining_size -= len(data)
+                data = records[:remaining_size]
+                remaining_size -= len(records)
+                if data:
                     yield data
+        # Any bytes behind the body are lost, so the connection must then close after the response.
+        if remaining_size == 0 and bypassed_size <= _MAX_SKIPPED_BYTES:
+            _advance_parser(request, bypassed_size)

@@ -2,6 +2,7 @@
 
 import contextlib
 import ipaddress
+import os
 import ssl
 import urllib.parse
 import urllib.request
@@ -39,9 +40,14 @@ def parse_proxy_url(text: str) -> URL:
 
 def select_proxy(endpoint: Endpoint, proxy: str | None) -> URL | None:
     """Return `proxy`, or else HTTPS_PROXY unless the host is loopback or in NO_PROXY."""
-    if not proxy and not _is_exempt(endpoint):
+    if not proxy and _has_proxy_variable() and not _is_exempt(endpoint):
         proxy = urllib.request.getproxies().get("https")
     return parse_proxy_url(proxy) if proxy else None
+
+
+def _has_proxy_variable() -> bool:
+    """Each of urllib's lookups decodes the whole environment, and every request selects a proxy."""
+    return any(name.lower() == "https_proxy" for name in os.environ)
 
 
 def _is_exempt(endpoint: Endpoint) -> bool:
