@@ -18,7 +18,10 @@ def print_federation_summary(history):
     print("client events:", dict(Counter(record["event"] for record in history.events)))
     print("audit events:", dict(Counter(record["event"] for record in history.audit)))
     tasks = federation_promises.get_tasks(history).values()
-    print("ended tasks:", dict(Counter((t["name"], t["failure"] or "succeeded") for t in tasks)))
+    print(
+        "ended tasks by (name, has failed):",
+        dict(Counter((t["name"], bool(t["failure"])) for t in tasks)),
+    )
     minority_tasks = federation_promises.iterate_tasks_with_minority_faults(history)
     print("tasks beside a minority fault:", sum(bool(faults) for _, faults in minority_tasks))
     print("bucket objects:", {r["client"]: len(r["keys"]) for r in history.list_events("bucket")})

@@ -5,7 +5,7 @@ from fractions import Fraction
 
 import workload
 from history import FINAL_READER
-from promises import OBSERVATION_SECONDS, RECOVERY_SECONDS
+from promises import OBSERVATION_SECONDS, RECOVERY_SECONDS, iterate_noise_errors, list_spent_sites
 
 FLOAT_SUM_ACCURACY = 1e-9  # relative to the sum of the absolute inputs
 ARCHIVE_GROUP_SIZE = 16
@@ -44,6 +44,8 @@ def check_sums(history):
             if record["client"] == FINAL_READER:
                 yield f"the result of request {record['request_number']} is unreadable"
             continue
+        if workload.is_private_request(record["request_number"]):
+            continue
         number, site_ids, sums = record["request_number"], result["site_ids"], result["sums"]
         inputs = [workload.compute_task_values(site_id, number) for site_id in set(site_ids)]
         large, signed, real = (
@@ -59,6 +61,46 @@ def check_sums(history):
         }
         for name in (name for name, is_correct in outcomes.items() if not is_correct):
             yield f"sum {number} has a wrong value of {name}"
+
+
+def list_private_sums(history):
+    return [
+        r for r in list_sums(history) if workload.is_private_request(r["config"]["request_number"])
+    ]
+
+
+def check_private_sums(history):
+    """A private sum has only the signed name, its sites' clipped arrays and the stated noise.
+
+    Without one colluding site's share, that is still dp_noise_multiplier clip norms. A second read
+    returns the same noise.
+    """
+    multiplier = history.select_job(workload.PRIVATE_JOB).get_settings()["dp_noise_multiplier"]
+    hashes = {}
+    for result in list_private_sums(history):
+        name, count = f"task {result['task_id']}", len(result["site_ids"])
+        if result["sums"].keys() != {"signed"} or "noise" not in result:
+            yield f"{name} has no noise, or other names: {sorted(result['sums'])}"
+            continue
+        variance = (result["noise_deviations"]["signed"] / workload.TASK_CLIP_NORM) ** 2
+        if variance * (count - 1) / count < 0.999 * multiplier**2:
+            yield f"{name} states variance={variance}, which is too low for {count} sites"
+        for message in iterate_noise_errors(result["noise"], variance):
+            yield f"{name} has {message}"
+        if hashes.setdefault(name, result["sums"]) != result["sums"]:
+            yield f"{name} has two results"
+
+
+def check_task_share_separation(history):
+    """P3: all sites of a task's attempt mask with one set, and confirm and reveal one set."""
+    sets = defaultdict(set)
+    for record in history.audit:
+        if record["event"] in ("task_upload", "task_confirm", "task_reveal"):
+            name = "participants" if record["event"] == "task_upload" else "survivors"
+            sets[record["run"], name].add(record[name])
+    for (run, name), distinct in sets.items():
+        if len(distinct) > 1:
+            yield f"run {run} has {len(distinct)} sets of {name}"
 
 
 def check_evaluations(history):
@@ -124,7 +166,11 @@ def check_task_calls(history):
 
 
 def iterate_tasks_with_minority_faults(history):
+    """Omit the private tasks that ended after the first site had spent its budget."""
+    private_history = history.select_job(workload.PRIVATE_JOB)
     for task in get_tasks(history).values():
+        if task["noise_multiplier"] and list_spent_sites(private_history, task["ended_at"]):
+            continue
         start = task["opened_at"] - OBSERVATION_SECONDS - RECOVERY_SECONDS
         faults = history.get_overlapping_faults(start, task["ended_at"])
         if not any(f.kind == "sites" or history.is_majority_fault(f) for f in faults):
@@ -216,7 +262,7 @@ def check_ledger_files(history):
         if len(names) > 1:
             yield f"position {position} has {len(names)} entries"
     newest_common = min((max(disk["entry_digests"]) for disk in disks), default="")
-    permanent = {name for disk in disks for name in disk["copies"] if name <= newest_common}
+    permanent = {name for disk in disks for name in disk["permanent"] if name <= newest_common}
     for name in permanent:
         if 2 * holders[name] <= len(disks):
             yield f"entry {name} is intact on {holders[name]} of {len(disks)} disks"
@@ -266,6 +312,8 @@ def check_archive(history):
 
 CHECKS = (
     check_sums,
+    check_private_sums,
+    check_task_share_separation,
     check_evaluations,
     check_fixed_groups,
     check_task_calls,

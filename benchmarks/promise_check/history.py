@@ -36,7 +36,15 @@ class History:
         events = [
             r for r in self.events if r.get("job", job) == job and r["event"] not in SHARED_EVENTS
         ]
-        return History(events, [r for r in self.audit if r["job"] == job], self.faults, job)
+        audit = [r for r in self.audit if r["job"] == job and "task_id" not in r]
+        if job == workload.PRIVATE_JOB:
+            audit += self.list_private_task_uploads()
+        return History(events, audit, self.faults, job)
+
+    def list_private_task_uploads(self):
+        tasks = (task for record in self.list_events("task_list") for task in record["report"])
+        task_ids = {task["task_id"] for task in tasks if task["noise_multiplier"]}
+        return [r for r in self.audit if r["event"] == "task_upload" and r["task_id"] in task_ids]
 
     def list_events(self, event):
         return [record for record in self.events if record["event"] == event]

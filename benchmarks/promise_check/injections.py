@@ -245,19 +245,42 @@ def inject_private_size_sum(history):
     history.audit.append({**history.audit[0], "event": "size_sum"})
 
 
+def get_exact_sum(history):
+    results = federation_promises.list_sums(history)
+    return next(r for r in results if not (r["accepts_disclosure"] or r["noise_multiplier"]))
+
+
 def inject_rounded_integer(history):
-    sums = federation_promises.list_sums(history)[0]["sums"]
-    sums["large"][0] += 1
+    get_exact_sum(history)["sums"]["large"][0] += 1
 
 
 def inject_inaccurate_float(history):
-    federation_promises.list_sums(history)[0]["sums"]["real"][0] *= 1 + 1e-5
+    get_exact_sum(history)["sums"]["real"][0] *= 1 + 1e-5
 
 
 def inject_unlisted_site(history):
-    result = next(r for r in federation_promises.list_sums(history) if not r["accepts_disclosure"])
+    result = get_exact_sum(history)
     del result["site_ids"][0]
     result["site_count"] -= 1
+
+
+def inject_exact_private_sum(history):
+    federation_promises.list_private_sums(history)[0]["noise"]["variance"] = 0
+
+
+def inject_understated_noise(history):
+    result = federation_promises.list_private_sums(history)[0]
+    result["noise"]["variance"] /= 4
+    result["noise_deviations"]["signed"] /= 2
+
+
+def inject_unsigned_name(history):
+    federation_promises.list_private_sums(history)[0]["sums"]["membership"] = 1
+
+
+def inject_second_task_survivor_set(history):
+    record = next(record for record in history.audit if record["event"] == "task_reveal")
+    history.audit.append({**record, "survivors": "AQ=="})
 
 
 def inject_swapped_scores(history):
@@ -321,7 +344,7 @@ def inject_forked_ledger(history):
 def inject_corrupt_entry(history):
     disks = history.list_events("disk")
     for disk in disks[1:]:
-        disk["entry_digests"][min(disks[0]["copies"])] = "injected"
+        disk["entry_digests"][min(disks[0]["permanent"])] = "injected"
 
 
 def inject_empty_bucket(history):
@@ -402,6 +425,10 @@ INJECTIONS = {
         (inject_inaccurate_float, federation_promises.check_sums),
         (inject_unlisted_site, federation_promises.check_sums),
         (inject_unlisted_site, federation_promises.check_fixed_groups),
+        (inject_exact_private_sum, federation_promises.check_private_sums),
+        (inject_understated_noise, federation_promises.check_private_sums),
+        (inject_unsigned_name, federation_promises.check_private_sums),
+        (inject_second_task_survivor_set, federation_promises.check_task_share_separation),
         (inject_regrouping, federation_promises.check_fixed_groups),
         (inject_swapped_scores, federation_promises.check_evaluations),
         (inject_other_evaluated_version, federation_promises.check_evaluations),

@@ -262,7 +262,8 @@ def check_no_abort(history):
         version = entry["version"]
         if attempts[version] and attempts[version - 1]:
             count = max(attempts[version]) - max(attempts[version - 1])
-            if count > 1:
+            # A task can spend the last budget of sites that are already in the sample.
+            if count > 1 and not list_spent_sites(history, entry["published_at"]):
                 yield f"version {version} took {count} attempts during {descriptions}"
 
 
@@ -273,8 +274,9 @@ def check_live_sites_counted(history):
     for entry, descriptions in iterate_rounds_with_minority_faults(history):
         start = entries[entry["version"] - 1]["published_at"] - OBSERVATION_SECONDS
         absent = history.list_unavailable_sites(start, entry["published_at"])
-        absent |= list_spent_sites(history, entry["version"])
-        expected = set(samples.get(entry["version"], ()))
+        absent |= list_spent_sites(history, entry["published_at"])
+        sample = samples.get(entry["version"], ())
+        expected = {i for i in sample if history.job in workload.list_jobs(workload.get_site_id(i))}
         expected -= set(map(workload.get_site_index, absent))
         has_bug = workload.get_bug(workload.BUGGY_SITE_INDEX, entry["version"] - 1)
         if has_bug and history.job != workload.PRIVATE_JOB:
@@ -401,6 +403,22 @@ def check_server_step(history):
             yield f"version {version} has the server step {step}, expected {expected}"
 
 
+def iterate_noise_errors(noise, variance):
+    """`noise` holds measured statistics, and `variance` is the expected one in clip norms."""
+    error = MAX_DEVIATIONS / math.sqrt(noise["value_count"])
+    max_projection = MAX_DEVIATIONS * math.sqrt(variance)
+    ranges = {
+        "variance": (variance * (1 - math.sqrt(2) * error), variance * MAX_EXCESS_VARIANCE),
+        "mean": (-error * math.sqrt(variance), error * math.sqrt(variance)),
+        "kurtosis": (3 - math.sqrt(24) * error, 3 + math.sqrt(24) * error),
+        "correlation": (-error, error),
+        **dict.fromkeys(noise["projections"], (-max_projection, max_projection)),
+    }
+    for name, (low, high) in ranges.items():
+        if not low <= (value := (noise | noise["projections"])[name]) <= high:
+            yield f"{name}={value}, expected {low} to {high}"
+
+
 def check_noise(history):
     """A private version is the mean of its survivors' clipped updates, with fresh Gaussian noise.
 
@@ -414,21 +432,10 @@ def check_noise(history):
             continue
         entry = entries[record["version"]]
         variance = settings["dp_noise_multiplier"] ** 2 * len(entry["survivors"]) / honest_count
-        error = MAX_DEVIATIONS / math.sqrt(noise["value_count"])
-        max_projection = MAX_DEVIATIONS * math.sqrt(variance)
-        ranges = {
-            "variance": (variance * (1 - math.sqrt(2) * error), variance * MAX_EXCESS_VARIANCE),
-            "mean": (-error * math.sqrt(variance), error * math.sqrt(variance)),
-            "kurtosis": (3 - math.sqrt(24) * error, 3 + math.sqrt(24) * error),
-            "correlation": (-error, error),
-            "is_backbone_unchanged": (True, True),
-            **dict.fromkeys(noise["projections"], (-max_projection, max_projection)),
-        }
-        for name, (low, high) in ranges.items():
-            if not low <= (value := (noise | noise["projections"])[name]) <= high:
-                yield f"version {record['version']} has {name}={value}, expected {low} to {high}"
-        if entry["metrics"]:
-            yield f"version {record['version']} publishes metrics"
+        for message in iterate_noise_errors(noise, variance):
+            yield f"version {record['version']} has {message}"
+        if entry["metrics"] or not noise["is_backbone_unchanged"]:
+            yield f"version {record['version']} publishes metrics or changes a frozen tensor"
         deviations += [
             noise["projections"][site] / math.sqrt(variance) for site in entry["survivors"]
         ]
@@ -445,18 +452,18 @@ def compute_epsilon(upload_count, settings):
 
 
 def count_uploads(history, is_counted=lambda record: True):
-    uploads = {
-        (r["client"], r["run"]) for r in history.audit if r["event"] == "upload" and is_counted(r)
-    }
+    """Count by site. Of tasks, the private job's history has only the private uploads."""
+    records = (r for r in history.audit if r["event"] in ("upload", "task_upload"))
+    uploads = {(record["client"], record["run"]) for record in filter(is_counted, records)}
     return Counter(client for client, _ in uploads)
 
 
-def list_spent_sites(history, version):
-    """Return the sites whose uploads before `version` leave no budget for another."""
+def list_spent_sites(history, time):
+    """Return the sites whose uploads before `time` leave no budget for another."""
     settings = history.get_settings()
     if not settings["dp_max_epsilon"]:
         return set()
-    counts = count_uploads(history, lambda record: record["base_version"] + 1 < version)
+    counts = count_uploads(history, lambda record: record["time"] <= time)
     limit = settings["dp_max_epsilon"]
     return {site for site, count in counts.items() if compute_epsilon(count + 1, settings) > limit}
 

@@ -91,9 +91,12 @@ def run_main_module(arguments, stdout, stderr):
 
 
 def shorten_sums(result):
-    """Replace the long array by its hash, which keeps the records small."""
+    """Replace the long array by its hash, and measure any noise, to keep the records small."""
     if result and "sums" in result:
-        result["sums"]["signed"] = workload.hash_values(result["sums"]["signed"])
+        total, number = result["sums"]["signed"], result["config"]["request_number"]
+        if result["noise_multiplier"]:
+            result["noise"] = workload.measure_task_noise(total, result["site_ids"], number)
+        result["sums"]["signed"] = workload.hash_values(total)
     return result
 
 
@@ -253,12 +256,19 @@ class Client:
                     self.record_event("tag_confirmation", job=job, version=version)
 
     def request_tasks(self):
-        """Alternate sums and evaluations. Every third request counts incomplete groups too."""
+        """Alternate sums and evaluations. Every third request counts incomplete groups too.
+
+        Every second sum is private, and spends the same budget as the private job.
+        """
         for number in itertools.count():
             options = [f"--config=request_number={number}"]
             options += [f"--task-timeout={TASK_TIMEOUT_SECONDS}"]
             accepts_disclosure = number % 3 == 2
             options += ["--accept-disclosure"] * accepts_disclosure
+            clip_norm = f"signed[{workload.TASK_VALUE_COUNT}]={workload.TASK_CLIP_NORM}"
+            options.append(
+                f"--dp-clip-norm={clip_norm}" if workload.is_private_request(number) else "--exact"
+            )
             models = []
             if number % 2:
                 for job in (workload.DEFAULT_JOB, workload.MOMENTUM_JOB):

@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 import blake3
+import msgspec
 import workload
 from cluster import (
     ADDRESSES,
@@ -35,10 +36,10 @@ WINDOW_SECONDS = 120
 LONG_TRAINER_INDEXES = (0, 1, 2)  # Roster indexes; the last one is the site with bugs.
 COMMON_SETTINGS = "round_seconds=40 back_to_back=true min_survivors=7"
 JOB_SETTINGS = {
-    workload.DEFAULT_JOB: "sample_size=12 worker_count=1 evaluate_every=5",
+    workload.DEFAULT_JOB: "sample_size=12 worker_count=1 evaluate_every=5 evaluation_is_exact=true",
     workload.MOMENTUM_JOB: "sample_size=10 server_learning_rate=1.5 server_momentum=0.5",
-    # A site's budget then allows 20 uploads.
-    workload.PRIVATE_JOB: "sample_size=10 dp_noise_multiplier=0.1 dp_max_epsilon=1250",
+    # A site's budget then allows 30 uploads, in rounds and tasks together.
+    workload.PRIVATE_JOB: "sample_size=10 dp_noise_multiplier=0.1 dp_max_epsilon=1810",
 }
 MIN_TRAINING_SECONDS = 1
 FAULT_SECONDS = 12
@@ -238,14 +239,21 @@ def record_files():
     record_path = Path("records/files.jsonl")
     for name in REPLICAS:
         directory = get_data_directory(name)
-        digests = {
-            path.name: blake3.blake3(path.read_bytes()).hexdigest()
-            for path in directory.glob("ledger/*-*-*")
-        }
+        entries = {path.name: path.read_bytes() for path in directory.glob("ledger/*-*-*")}
+        digests = {key: blake3.blake3(data).hexdigest() for key, data in entries.items()}
+        permanent = [
+            key
+            for key, data in entries.items()
+            if key.endswith(digests[key]) and msgspec.msgpack.decode(data[1:]).get("records")
+        ]
         blobs = [path.name for path in (directory / "blobs").rglob("*") if path.is_file()]
-        copies = [path.name for path in directory.glob("ledger/copies/*-*-*")]
         append_event(
-            record_path, "disk", client=name, entry_digests=digests, copies=copies, blobs=blobs
+            record_path,
+            "disk",
+            client=name,
+            entry_digests=digests,
+            permanent=permanent,
+            blobs=blobs,
         )
     for name in BUCKET_PORTS:
         paths = Path(f"buckets/{name}/data/versions").rglob("xl.meta")
@@ -296,8 +304,9 @@ def main():
     unshare = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
     record_exit_code = subprocess.call([*unshare, sys.executable, *sys.argv], env=environment)
     for site in directory.glob("federation/sites/*"):
-        for path in site.glob("data/**/audit.jsonl"):
+        for path in site.glob("data/**/*audit.jsonl"):
             job = workload.DEFAULT_JOB if path.parent.name == "data" else path.parent.name
+            job = "tasks" if path.name == "task-audit.jsonl" else job
             shutil.copy(path, directory / "records" / f"{site.name}.{job}.audit")
     options = [directory / "records", "--faults", directory / "faults.csv", "--inject-violations"]
     check_exit_code = subprocess.call([sys.executable, SCRIPT_DIRECTORY / "check.py", *options])

@@ -14,6 +14,8 @@ JUMP_VERSION = 10  # From this base version on, every update is JUMP_FACTOR time
 JUMP_FACTOR = 100
 DEFAULT_JOB, MOMENTUM_JOB, PRIVATE_JOB = JOBS = ("default", "momentum", "private")
 FINGERPRINT_VALUE_COUNT = 64
+TASK_VALUE_COUNT = 20_000
+TASK_CLIP_NORM = 4e10  # About half the norm of a site's array `signed`.
 
 
 def list_jobs(site_id):
@@ -104,9 +106,13 @@ def compute_task_values(site_id, request_number):
     return {
         "membership": 1 << get_site_index(site_id),
         "large": generator.integers(2**61, 2**63, 4).tolist(),
-        "signed": generator.integers(-(10**9), 10**9, 20_000).tolist(),
+        "signed": generator.integers(-(10**9), 10**9, TASK_VALUE_COUNT).tolist(),
         "real": (generator.standard_normal(9) * np.logspace(-40, 40, 9)).tolist(),
     }
+
+
+def is_private_request(request_number):
+    return request_number % 4 == 2
 
 
 def hash_values(values):
@@ -190,13 +196,28 @@ def measure_noise(base, published, base_version, survivors, seed, previous_noise
         if site_id in survivors and not has_failed:
             noise -= update * min(1, clip_norm / norm)
     noise /= clip_norm
-    statistics = {
+    statistics = compute_noise_statistics(noise, directions, previous_noise)
+    statistics["is_backbone_unchanged"] = np.array_equal(base["backbone"], published["backbone"])
+    return statistics, noise
+
+
+def measure_task_noise(total, site_ids, request_number):
+    """Return the statistics of a private sum of `signed` less the sites' clipped arrays."""
+    directions = {}
+    for site_id in site_ids:
+        values = np.array(compute_task_values(site_id, request_number)["signed"], np.float64)
+        directions[site_id] = values / np.linalg.norm(values)
+    noise = np.array(total) / TASK_CLIP_NORM - sum(directions.values())
+    return compute_noise_statistics(noise, directions, None)
+
+
+def compute_noise_statistics(noise, directions, previous_noise):
+    """`noise` is in clip norms, and `directions` has a unit vector for each site."""
+    return {
         "value_count": noise.size,
         "mean": noise.mean(),
         "variance": noise.var(),
         "kurtosis": (noise**4).mean() / (noise**2).mean() ** 2,
         "correlation": 0 if previous_noise is None else np.corrcoef(noise, previous_noise)[0, 1],
         "projections": {site_id: noise @ vector for site_id, vector in directions.items()},
-        "is_backbone_unchanged": np.array_equal(base["backbone"], published["backbone"]),
     }
-    return statistics, noise
