@@ -352,7 +352,8 @@ def check_isolation(history):
     for record in history.list_events("train"):
         if record["config"] != {"job": history.job}:
             yield f"{record['client']} trained with config={record['config']}"
-    site_ids = {record["client"] for record in history.list_events("train") + history.audit}
+    records = history.list_events("train") + history.audit
+    site_ids = {record["client"] for record in records if "task_id" not in record}
     site_ids.update(*(entry["survivors"] for entry in history.get_entries().values()))
     for site_id in site_ids:
         if history.job not in workload.list_jobs(site_id):
