@@ -2,16 +2,19 @@
 
     python benchmarks/task_scale.py DIRECTORY --sites 2400 --values 100
 
-The sites that train are in a process of their own, and decline the task. So a change of the round
-time during the task is due to the nodes, as long as the machine has idle cores.
+The sites that train are in a process of their own, and decline the task. They share `--node-cores`
+cores with the nodes, and the task's sites get the others. A control federation without a task runs
+the same rounds on the nodes' cores, so it shows the part of a delay that is due to the machine.
 """
 
 import argparse
 import asyncio
 import contextlib
+import itertools
 import json
 import logging
 import multiprocessing
+import os
 import resource
 import statistics
 import time
@@ -23,7 +26,7 @@ import psutil
 from safetensors.numpy import save_file
 
 from secagg.administration.control.jobs import create_job
-from secagg.administration.control.tasks import TaskOptions, run_task
+from secagg.administration.control.tasks import TaskOptions, ensure_groups, run_task
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.provisioning.federation import create_federation, create_numbered_rows
 from secagg.administration.queries.client import ClusterClient
@@ -61,8 +64,9 @@ def train(model, context):
     return TrainResult({name: array + np.random.rand() for name, array in model.items()}, 10)
 
 
-def run_sites(path, site_ids, value_count):
+def run_sites(path, site_ids, value_count, cores):
     """Without `value_count`, the sites train."""
+    os.sched_setaffinity(0, cores)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     logging.getLogger("secagg.site.network.job_connection").disabled = True  # No job `idle` yet.
     cache = VerificationCache()
@@ -90,10 +94,35 @@ def summarize_rounds(records, start, end):
     )
     if not seconds:
         return None
-    return {"count": len(seconds), "median": statistics.median(seconds), "max": seconds[-1]}
+    median = round(statistics.median(seconds), 3)
+    return {"count": len(seconds), "median": median, "max": round(seconds[-1], 3)}
 
 
-async def measure_task(path, arguments):
+def measure_node_cpu(path):
+    """Return the time, and the CPU seconds of the busiest core process and of all workers."""
+    seconds = {"core": [], "worker": []}
+    for process in psutil.Process().children(True):
+        for kind in seconds:
+            if kind in (command := process.cmdline()) and Path(command[-2]).is_relative_to(path):
+                seconds[kind].append(sum(process.cpu_times()[:2]))
+    return time.time(), max(seconds["core"]), sum(seconds["worker"])
+
+
+def summarize_steps(records, control_records, measurements):
+    """`measurements` are those of `measure_node_cpu` at the start of each step, and at the end."""
+    return {
+        step: {
+            "seconds": round(end[0] - start[0], 1),
+            "leader_cores": round((end[1] - start[1]) / (end[0] - start[0]), 2),
+            "worker_cores": round((end[2] - start[2]) / (end[0] - start[0]), 2),
+            "rounds": summarize_rounds(records, start[0], end[0]),
+            "control": summarize_rounds(control_records, start[0], end[0]),
+        }
+        for (step, start), (_, end) in itertools.pairwise(measurements.items())
+    }
+
+
+async def measure_task(path, control_path, arguments):
     directory = FederationDirectory(path)
     async with ClusterClient(path, timeout_seconds=120) as client:
         await create_job(
@@ -109,34 +138,41 @@ async def measure_task(path, arguments):
             await asyncio.sleep(1)
         while not await client.list_attempts():
             await asyncio.sleep(1)
-        idle_at = time.time()
+        await ensure_groups(directory, 120)
+        await asyncio.sleep(IDLE_SECONDS / 3)
+        measurements = {"before": measure_node_cpu(path)}
         await asyncio.sleep(IDLE_SECONDS)
-        records = await client.list_attempts()
         options = TaskOptions(sample_size=arguments.sample_size, timeout_seconds=900)
-        started_at, step_starts = time.time(), {}
+        measurements["compute"] = measure_node_cpu(path)
+
+        def record_step(status):
+            if status.step not in measurements:
+                measurements[status.step] = measure_node_cpu(path)
+
         result = await run_task(
             idle_client,
             directory,
             "benchmark",
             options=options,
-            report_status=lambda status: step_starts.setdefault(
-                status.step, round(time.time() - started_at, 1)
-            ),
+            report_status=record_step,
         )
-        ended_at = time.time()
-        later_records = await client.list_attempts(records[-1].attempt + 1)
+        measurements["after"] = measure_node_cpu(path)
+        await asyncio.sleep(IDLE_SECONDS)
+        measurements["end"] = measure_node_cpu(path)
+        records = await client.list_attempts()
+    async with ClusterClient(control_path, timeout_seconds=120) as client:
+        control_records = await client.list_attempts()
+    started_at, ended_at = measurements["compute"][0], measurements["after"][0]
     expected = sum(create_values(site_id, arguments.values) for site_id in result.site_ids)
-    cores = [item for item in psutil.Process().children(True) if "core" in " ".join(item.cmdline())]
     return {
         "site_count": len(result.site_ids),
         "is_exact": bool((result.sums["counts"] == expected).all()),
         "seconds": round(ended_at - started_at, 1),
-        "step_starts": step_starts,
         "omitted": result.describe_exclusions(),
-        "rounds_before": summarize_rounds(records, idle_at, started_at),
-        "rounds_during": summarize_rounds(later_records, started_at, ended_at),
-        "abort_count": sum(item.version is None for item in later_records),
-        "core_cpu_seconds": [round(sum(item.cpu_times()[:2]), 1) for item in cores],
+        "rounds_during": summarize_rounds(records, started_at, ended_at),
+        "control_during": summarize_rounds(control_records, started_at, ended_at),
+        "abort_count": sum(item.version is None for item in records if item.ended_at > started_at),
+        "steps": summarize_steps(records, control_records, measurements),
     }
 
 
@@ -147,24 +183,34 @@ def main():
     parser.add_argument("--values", type=int, default=100)
     parser.add_argument("--sample-size", type=int)
     parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--node-cores", type=int, default=8)
     arguments = parser.parse_args()
-    path, model = arguments.directory, {"weight": np.zeros(1000, np.float32)}
+    cores = sorted(os.sched_getaffinity(0))
+    node_cores, site_cores = cores[: arguments.node_cores], cores[arguments.node_cores :] or cores
+    os.sched_setaffinity(0, node_cores)
+    path, control_path = (arguments.directory.resolve() / name for name in ("task", "control"))
+    model = {"weight": np.zeros(1000, np.float32)}
     settings = {"sample_size": TRAINER_COUNT, "back_to_back": True}
     rows = create_numbered_rows(arguments.sites + TRAINER_COUNT)
     site_ids = create_federation(path, model, rows, replica_count=3, settings=settings).site_ids
     save_file({"weight": np.ones(4, np.float32)}, path / "idle.safetensors")
-    shares = [(site_ids[:TRAINER_COUNT], 0)]
+    control = create_federation(
+        control_path, model, create_numbered_rows(TRAINER_COUNT), replica_count=3, settings=settings
+    )
+    shares = [
+        (path, site_ids[:TRAINER_COUNT], 0, node_cores),
+        (control_path, control.site_ids, 0, node_cores),
+    ]
     for start in range(TRAINER_COUNT, TRAINER_COUNT + arguments.processes):
-        shares.append((site_ids[start :: arguments.processes], arguments.values))
-    with contextlib.closing(LocalCluster(path)) as cluster, contextlib.ExitStack() as stack:
-        cluster.start_all_nodes()
+        shares.append((path, site_ids[start :: arguments.processes], arguments.values, site_cores))
+    with contextlib.ExitStack() as stack:
+        for item in (path, control_path):
+            stack.enter_context(LocalCluster(item)).start_all_nodes()
         for share in shares:
-            process = multiprocessing.get_context("spawn").Process(
-                target=run_sites, args=(path, *share)
-            )
+            process = multiprocessing.get_context("spawn").Process(target=run_sites, args=share)
             process.start()
             stack.callback(process.kill)
-        print(json.dumps(asyncio.run(measure_task(path, arguments))))
+        print(json.dumps(asyncio.run(measure_task(path, control_path, arguments))))
 
 
 if __name__ == "__main__":
