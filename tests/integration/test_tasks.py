@@ -105,3 +105,20 @@ def test_small_federation_is_told_what_to_do_about_a_faulty_site(create_deployme
     assert "--accept-disclosure" in read_error_output("authority", "regroup", path)
     run_command("authority", "regroup", path, "--accept-disclosure")
     assert_plaintext_sum(read_json_output(*list_sum_arguments(deployment)), other_ids)
+
+
+def test_only_an_operator_cancels_an_open_task(create_deployment):
+    deployment = create_deployment(4)
+    path, site_path = deployment.path, deployment.get_site_directory("site-1").path
+    start_sites(deployment)
+    arguments = list_sum_arguments(deployment, "--config=seconds=1000")
+
+    with subprocess.Popen([*COMMAND, *arguments], stderr=subprocess.PIPE, text=True) as command:
+        deployment.wait_for_status(lambda status: status.open_tasks, "the task is open")
+        assert "Open tasks: statistics (" in read_error_output("task", "cancel", path, "other")
+        assert "only an operator" in read_error_output("task", "cancel", site_path, "statistics")
+        assert "without a result" in run_command("task", "cancel", path, "statistics").stdout
+        assert "the operator operator cancelled it" in command.communicate(timeout=120)[1]
+
+    result = read_json_output(*list_sum_arguments(deployment))
+    assert_plaintext_sum(result, deployment.site_ids)

@@ -28,7 +28,7 @@ if TYPE_CHECKING:
     from secagg.administration.queries.tasks import TaskResult
     from secagg.protocol.tasks.records import TaskRecord, TaskStatus
 
-app = create_group("List the sums and evaluations that have ended, and get their results.")
+app = create_group("List the sums and evaluations, get their results, or cancel one.")
 
 DEFAULT_TASK_TIMEOUT_SECONDS = 300.0
 _OUTPUT_SUFFIXES = (".json", ".npz")
@@ -300,6 +300,22 @@ def get_task(
 
     _validate_output(output)
     _report_result(run_with_client(directory, timeout, load_result), output, as_json)
+
+
+@app.command("cancel")
+def cancel_open_task(
+    directory: ClientPath,
+    task: Annotated[str, typer.Argument(metavar="TASK", help="The name or ID of an open task.")],
+    timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """End an open task without a result. Sites stop its functions within 30 s."""
+    from secagg.administration.control.tasks import cancel_task
+    from secagg.administration.queries.tasks import format_task_id
+
+    record = run_with_client(directory, timeout, lambda client: cancel_task(client, task))
+    outcome = f"without a result: {record.failure}" if record.failure else "with a result already"
+    request = record.request
+    print_line(f"Task {request.name} ({format_task_id(request.task_id)}) has ended {outcome}.")
 
 
 @app.command("groups")

@@ -110,6 +110,9 @@ class Status(Message, frozen=True, kw_only=True):
     """A single replica's proof, for itself, that it has published `head_version`."""
     open_task_ids: Annotated[tuple[TaskId, ...], msgspec.Meta(max_length=MAX_OPEN_TASK_COUNT)] = ()
     """Of all jobs. The site opens a session for each; see `tasks/messages.py`."""
+    task_delay_seconds: float | msgspec.UnsetType = msgspec.UNSET
+    """With open tasks: the site first waits for a random part of this, because a burst of
+    handshakes would delay rounds."""
 
 
 class HeadDocuments(Message, frozen=True):

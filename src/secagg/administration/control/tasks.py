@@ -22,7 +22,12 @@ from secagg.administration.control.synchronization import commit_decision
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.privacy.tasks import PrivacyOptions, derive_task_privacy
 from secagg.administration.queries.client import ClusterClient
-from secagg.administration.queries.tasks import TaskResult, format_task_id, load_task_result
+from secagg.administration.queries.tasks import (
+    SHORT_ID_LENGTH,
+    TaskResult,
+    format_task_id,
+    load_task_result,
+)
 from secagg.administration.settings import requires_groups
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
@@ -204,6 +209,30 @@ async def wait_for_record(
         if status is not None:
             report_status(status)
         await asyncio.sleep(_POLL_SECONDS)
+
+
+async def cancel_task(client: ClusterClient, name_or_id: str) -> TaskRecord:
+    """End the open task whose ID ends with `name_or_id`, or the only one of that name.
+
+    Return its record, which has a result if the task was already complete.
+    """
+    open_tasks = (await client.get_status()).open_tasks
+    is_id = len(name_or_id) >= SHORT_ID_LENGTH
+    task_ids = [
+        item.task_id
+        for item in open_tasks
+        if item.name == name_or_id or (is_id and item.task_id.endswith(name_or_id))
+    ]
+    if len(task_ids) != 1:
+        names = (f"{item.name} ({item.task_id[-SHORT_ID_LENGTH:]})" for item in open_tasks)
+        raise ConfigurationError(
+            f"{len(task_ids)} open tasks have the name or ID {name_or_id!r}, expected 1. "
+            f"Open tasks: {', '.join(names) or 'none'}"
+        )
+    await client.post_document(f"/v1/tasks/{task_ids[0]}/cancel", None)
+    return await client.select_job(DEFAULT_JOB).get_document(
+        f"/v1/tasks/{task_ids[0]}/outcome", lambda data: decode(data, tuple[TaskRecord, None])[0]
+    )
 
 
 async def run_task(

@@ -13,6 +13,7 @@ from aiohttp import WSMsgType, web
 from secagg.concurrency import get_monotonic_time, run_until_first_returns, wait_for_event
 from secagg.coordinator.link_messages import MAX_LINK_MESSAGE_BYTES
 from secagg.coordinator.replica_links import ReplicaLinks
+from secagg.coordinator.tasks.budget import MessageBudget
 from secagg.coordinator.tasks.frames import RelayFrame
 from secagg.errors import ProtocolError
 from secagg.protocol.privacy.spending import SpendingRecord
@@ -28,27 +29,9 @@ from secagg.protocol.wire import decode, encode
 
 logger = logging.getLogger(__name__)
 
-MAX_BYTES_PER_SECOND = 40e6
-"""About a third of one core; see journal/tasks.md."""
-_MESSAGE_SECONDS = 2e-4
-_MAX_BURST_SECONDS = 0.005
 _TIMEOUT_CHECK_SECONDS = 0.25
 _PLAN_SECONDS_PER_SITE = 2e-5
 """The least interval of steps, for each enrolled site, because a step visits all of them."""
-
-
-class MessageBudget:
-    """All tasks share it. The event loop that handles their messages also drives the rounds."""
-
-    def __init__(self) -> None:
-        self._free_at = 0.0
-
-    async def charge_message(self, byte_count: int) -> None:
-        now = get_monotonic_time()
-        self._free_at = max(self._free_at, now) + _MESSAGE_SECONDS
-        self._free_at += byte_count / MAX_BYTES_PER_SECOND
-        delay_seconds = self._free_at - now
-        await asyncio.sleep(delay_seconds if delay_seconds > _MAX_BURST_SECONDS else 0)
 
 
 @dataclass(eq=False)
@@ -88,7 +71,13 @@ class TaskDriver:
         self._inbox: deque[tuple[_Link, RelayFrame]] = deque()
         self._should_wake = asyncio.Event()
         self._has_stopped = False
+        self._failure: str | None = None
         self.status = leader.build_status()
+
+    def stop_task(self, failure: str) -> None:
+        """Make `run` return `failure`, unless the task already has an outcome."""
+        self._failure = failure
+        self._should_wake.set()
 
     async def handle_link(self, request: web.Request) -> web.StreamResponse:
         websocket = web.WebSocketResponse(
@@ -101,7 +90,7 @@ class TaskDriver:
             while (message := await websocket.receive()).type is WSMsgType.BINARY:
                 self._inbox.append((link, decode(message.data, RelayFrame)))
                 self._should_wake.set()
-                await self._budget.charge_message(len(message.data))
+                await self._charge_half(message.data)
 
         async def send_frames() -> None:
             with contextlib.suppress(ConnectionError):
@@ -119,11 +108,12 @@ class TaskDriver:
     async def run(self) -> TaskOutcome:
         leader, planned_at = self._leader, float("-inf")
         try:
-            while True:
+            while self._failure is None:
                 self._should_wake.clear()
                 for _ in range(len(self._inbox)):
-                    self._process_frame(*self._inbox.popleft())
-                    await asyncio.sleep(0)
+                    link, frame = self._inbox.popleft()
+                    self._process_frame(link, frame)
+                    await self._charge_half(frame.data or b"")
                 delay_seconds = planned_at + self._get_plan_interval() - get_monotonic_time()
                 if delay_seconds <= 0:
                     if outcome := await self._plan_step():
@@ -133,14 +123,19 @@ class TaskDriver:
                     delay_seconds = _TIMEOUT_CHECK_SECONDS
                 await self._send_due_requests()
                 await wait_for_event(self._should_wake, delay_seconds)
+            return TaskOutcome(None, self._failure, 0, {})
         finally:
             self._has_stopped = True
             self._inbox.clear()
             for link in self._links:
                 link.outbox.put_nowait(None)
 
+    async def _charge_half(self, data: bytes) -> None:
+        """An answer is charged when it arrives and when it is processed, which may be far later."""
+        await self._budget.charge_work(0.5, len(data) // 2)
+
     def _get_plan_interval(self) -> float:
-        return _PLAN_SECONDS_PER_SITE * len(self._sessions)
+        return _PLAN_SECONDS_PER_SITE * len(self._sessions) * self._budget.get_slowdown()
 
     async def _plan_step(self) -> TaskOutcome | None:
         leader, links = self._leader, self._replica_links
@@ -184,4 +179,4 @@ class TaskDriver:
             if (session := self._sessions.get(index)) is not None and session.link in self._links:
                 for request in self._leader.build_requests(index):
                     session.send_data(index, data := encode(request))
-                    await self._budget.charge_message(len(data))
+                    await self._budget.charge_work(1, len(data))

@@ -18,7 +18,8 @@ from secagg.coordinator.http import create_response, read_body
 from secagg.coordinator.job_tasks import run_for_each_job
 from secagg.coordinator.leader.state_store import FederationChange, StateStore
 from secagg.coordinator.services import ProcessServices
-from secagg.coordinator.tasks.driver import MessageBudget, TaskDriver
+from secagg.coordinator.tasks.budget import MessageBudget
+from secagg.coordinator.tasks.driver import TaskDriver
 from secagg.coordinator.tasks.frames import get_task_link_path
 from secagg.coordinator.tasks.routing import find_open_task, parse_task_id
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
@@ -79,9 +80,11 @@ class TaskService:
         self._term = term
         self._list_connected_sites = list_present_sites
         self._started_at = services.links.clock.get_time()
-        self._budget = MessageBudget()
+        self._budget = MessageBudget(lambda: term.states.values())
         self._has_stopped = False
         self._drivers: dict[bytes, TaskDriver] = {}
+        self._cancellations: dict[bytes, tuple[str, str]] = {}
+        """By the ID of a task in `_drivers`: the operator and the fingerprint of the key."""
         self._submissions: asyncio.Queue[tuple[FederationChange, asyncio.Future[None]]] = (
             asyncio.Queue()
         )
@@ -126,7 +129,13 @@ class TaskService:
             proposal = transitions.open_task(state, task, self._links.clock.get_time())
             sequence_number = self._term.federation.sequence_number
             return transitions.add_task_audit_record(
-                proposal, task_request, operator, key_fingerprint, time.time(), sequence_number
+                proposal,
+                "RunTask",
+                task_request,
+                operator,
+                key_fingerprint,
+                time.time(),
+                sequence_number,
             )
 
         if self._has_stopped:
@@ -135,6 +144,20 @@ class TaskService:
         future = asyncio.get_running_loop().create_future()
         self._submissions.put_nowait((propose_task, future))
         await future
+        return create_response(None)
+
+    async def cancel_task(self, request: web.Request) -> web.Response:
+        """Answer once the task has ended. It keeps a result that was already complete."""
+        task_id, term = parse_task_id(request), self._term
+        operator, key_fingerprint = request.query["operator"], request.query["key"]
+        require_unrevoked_key(await self._wait_for_roster(0, _WAIT_SECONDS), key_fingerprint)
+        if (driver := self._drivers.get(task_id)) is not None:
+            self._cancellations.setdefault(task_id, (operator, key_fingerprint))
+            driver.stop_task(f"the operator {operator} cancelled it")
+        if not await term.changed.wait_until(
+            lambda: find_open_task(term.federation, task_id) is None, _WAIT_SECONDS
+        ):
+            raise RequestError(ErrorCode.BUSY, "the task has not ended yet")
         return create_response(None)
 
     def _is_known(self, state: ClusterState, task_id: bytes) -> bool:
@@ -260,6 +283,7 @@ class TaskService:
             await self._record_outcome(open_task, outcome)
         finally:
             self._drivers.pop(task_id, None)
+            self._cancellations.pop(task_id, None)
 
     async def _drive_task(self, open_task: OpenTask) -> TaskOutcome:
         view = await self._wait_for_roster(open_task.task.request.min_roster_serial, None)
@@ -291,6 +315,7 @@ class TaskService:
         records = [{get_result_part_key(compute_digest(part)): part} for part in parts]
         for part_record in records[:-1]:
             await self._term.commit_records(part_record)
+            await self._budget.charge_work(1, sum(map(len, part_record.values())))
         record = TaskRecord(
             task=open_task.task,
             opened_at=open_task.opened_at,
@@ -301,9 +326,17 @@ class TaskService:
             part_digests=tuple(map(compute_digest, parts)),
         )
         last_part: Mapping[str, bytes] = records[-1] if records else {}
-        await self._term.commit_federation_change(
-            lambda state: transitions.close_task(state, record, last_part), get_time
-        )
+
+        def propose_end(state: ClusterState) -> Proposal:
+            proposal = transitions.close_task(state, record, last_part)
+            if (identity := self._cancellations.get(open_task.task_id)) is None:
+                return proposal
+            sequence_number = self._term.federation.sequence_number
+            return transitions.add_task_audit_record(
+                proposal, "CancelTask", record.request, *identity, time.time(), sequence_number
+            )
+
+        await self._term.commit_federation_change(propose_end, get_time)
 
 
 def list_leader_task_routes(get_service: Callable[[], TaskService]) -> list[web.RouteDef]:
@@ -319,6 +352,7 @@ def list_leader_task_routes(get_service: Callable[[], TaskService]) -> list[web.
 
     return [
         web.post("/v1/tasks", bind_method(TaskService.submit_task)),
+        web.post("/v1/tasks/{task_id}/cancel", bind_method(TaskService.cancel_task)),
         web.get("/v1/tasks/{task_id}/outcome", bind_method(TaskService.send_outcome)),
         web.get(get_task_link_path("{task_id}"), bind_method(TaskService.handle_link)),
     ]

@@ -8,6 +8,7 @@ from typing import NoReturn, cast
 
 import numpy as np
 from aiohttp import web
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from secagg.cluster.receipts import HeadReceipts
@@ -35,7 +36,7 @@ from secagg.protocol.rounds.eligibility import anchor_closing_time, has_other_el
 from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.requests import accept_answer, build_requests
-from secagg.protocol.rounds.site_heartbeats import IDLE_FACTOR, Outlook
+from secagg.protocol.rounds.site_heartbeats import IDLE_FACTOR, Outlook, get_task_delay
 from secagg.protocol.rounds.site_processes import ProcessConflict, SiteProcess
 from secagg.protocol.rounds.state import ClusterState, Phase
 from secagg.protocol.rounds.view import RunView, StateView
@@ -391,6 +392,7 @@ class SessionHub:
             ),
             is_node_ready=self._is_ready,
             open_task_ids=tuple(item.task_id for item in state.open_tasks),
+            task_delay_seconds=get_task_delay(view) if state.open_tasks else UNSET,
             model_bytes=view.pacing.model_size,
             upload_bytes=view.pacing.upload_size,
             queue_seconds=state.last_upload.seconds if state.last_upload else None,

@@ -27,7 +27,8 @@ class TaskQueryHandlers:
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
-            web.post("/v1/tasks", self.forward_submission),
+            web.post("/v1/tasks", self.forward_command),
+            web.post("/v1/tasks/{task_id}/cancel", self.forward_command),
             web.get("/v1/tasks", pace_queries(self.send_records)),
             web.get("/v1/tasks/parts/{digest}", pace_queries(self.send_result_part)),
             web.put("/v1/tasks/files/{digest}", self.receive_file),
@@ -35,7 +36,7 @@ class TaskQueryHandlers:
             web.get("/v1/tasks/{task_id}/outcome", pace_queries(self.send_outcome)),
         ]
 
-    async def forward_submission(self, request: web.Request) -> web.Response:
+    async def forward_command(self, request: web.Request) -> web.Response:
         require_operator(request)
         identity = get_connection(request).identity
         body = await read_body(request, 2 * MAX_REQUEST_BYTES)

@@ -21,6 +21,13 @@ _LEAD_INTERVAL_COUNT = 2
 """A long interval ends this many times its length before the site is needed."""
 _MIN_ROSTER_RATIO = 2
 """Of the sample size. A draw from such a roster does not need the sites of a failed node."""
+_TASK_DELAY_SECONDS_PER_SITE = 0.003
+
+
+def get_task_delay(view: StateView) -> float:
+    """Return the period over which sites open a task's sessions. Its steps wait 4 times as long."""
+    max_seconds = view.state.current_settings.liveness_timeout_seconds / 2
+    return min(_TASK_DELAY_SECONDS_PER_SITE * len(view.roster.sites), max_seconds)
 
 
 def is_end_distant(

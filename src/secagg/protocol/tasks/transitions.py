@@ -56,6 +56,7 @@ def close_task(state: ClusterState, record: TaskRecord, parts: Mapping[str, byte
 
 def add_task_audit_record(
     proposal: Proposal,
+    command: str,
     request: TaskRequest,
     operator: str,
     key_fingerprint: str,
@@ -72,7 +73,7 @@ def add_task_audit_record(
         time=now,
         operator=operator,
         key_fingerprint=key_fingerprint,
-        command="RunTask",
+        command=command,
         values={key: value for key, value in values.items() if value not in (None, {})},
     )
     records = {**proposal.records, get_audit_key(sequence_number): encode(record)}

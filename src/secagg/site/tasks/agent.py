@@ -53,6 +53,7 @@ class TaskAgent:
             while True:
                 await changed.wait_until(lambda: self._list_open_tasks() - self._runners.keys())
                 for task_id in sorted(self._list_open_tasks() - self._runners.keys()):
+                    self._end_retained_tasks(task_id)
                     await self._make_room()
                     self._runners[task_id] = runner = asyncio.create_task(self._run_task(task_id))
                     runner.add_done_callback(functools.partial(self._remove_runner, task_id))
@@ -61,6 +62,15 @@ class TaskAgent:
                 runner.cancel()
             await asyncio.gather(*runners, return_exceptions=True)
             self._services.guard.release_task_names()
+
+    def _end_retained_tasks(self, new_task_id: bytes) -> None:
+        """A node that announces a later task does not lag, so the tasks that it omits have ended.
+
+        Their functions and downloads would otherwise delay those of the new task.
+        """
+        for task_id in self._runners.keys() - self._list_open_tasks():
+            if task_id < new_task_id:
+                self._runners[task_id].cancel()
 
     async def _make_room(self) -> None:
         """End the oldest retained task, or wait for one that is no longer announced."""
@@ -107,6 +117,8 @@ class _TaskClient:
             asyncio.Queue(_MAX_QUEUED_REQUESTS)
         )
         self._has_request = Notifier()
+        self._should_delay = True
+        """A new task and a lost leader each make all sites connect at once."""
 
     async def answer_requests(self) -> NoReturn:
         while True:
@@ -128,7 +140,9 @@ class _TaskClient:
         """A site that has withdrawn keeps one too, so that a new leader hears that at once."""
         retry_seconds = _MIN_RETRY_SECONDS
         while True:
-            started_at = get_monotonic_time()
+            if self._should_delay and (status := self._connection.status):
+                await asyncio.sleep(random.uniform(0, status.task_delay_seconds or 0.0))
+            self._should_delay, started_at = False, get_monotonic_time()
             await self._connection.call(self._use_session, move_to_next_node=lambda: None)
             has_lasted = get_monotonic_time() - started_at > _MAX_RETRY_SECONDS
             retry_seconds = _MIN_RETRY_SECONDS if has_lasted else retry_seconds
@@ -143,6 +157,7 @@ class _TaskClient:
                 timeout_seconds=get_request_timeout(self._connection.status),
                 max_message_bytes=MAX_NODE_MESSAGE_BYTES,
             )
+            self._should_delay = True
             try:
                 while (frame := await websocket.receive()).type is aiohttp.WSMsgType.BINARY:
                     request = decode_message(frame.data, LeaderMessage, endpoint.name)

@@ -1,0 +1,77 @@
+"""Cancelled tasks, the priority of rounds over tasks, and the budget of a repeated upload."""
+
+import pytest
+
+from secagg.administration.control.tasks import cancel_task
+from secagg.administration.privacy.accounting import compute_epsilon
+from secagg.administration.privacy.report import build_privacy_report
+from secagg.protocol.messages import Confirmation
+from secagg.protocol.rounds import site_heartbeats
+from secagg.protocol.tasks.messages import TaskAcceptance
+from secagg.site.rounds.privacy_budget import PrivacyBudget, Spending
+from tests.deterministic import faults
+from tests.deterministic.federation import Layout
+from tests.deterministic.schedules import FOREVER_SECONDS
+from tests.deterministic.task_world import TASK, SiteFunctions
+from tests.deterministic.test_tasks import ALL_SITES, inject_once, open_running_world
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_cancelled_task_ends_at_once_and_the_next_one_stops_its_function(has_failover, monkeypatch):
+    compute_values, running_calls = SiteFunctions.compute_values, set()
+
+    async def track_call(functions, call):
+        running_calls.add(functions)
+        try:
+            return await compute_values(functions, call)
+        finally:
+            running_calls.discard(functions)
+
+    monkeypatch.setattr(SiteFunctions, "compute_values", track_call)
+    with open_running_world() as world:
+        world.seconds_by_site[2] = FOREVER_SECONDS
+        request = world.submit_task()
+        assert world.run_for(5, lambda: len(world.call_counts) == 9)
+        if has_failover:
+            faults.crash(world, world.leader, 2.0)
+
+        record = world.call_client(lambda client: cancel_task(client, TASK))
+
+        assert record == world.wait_for_record(request)
+        assert record.failure == "the operator operator cancelled it"
+        assert record.ended_at - record.opened_at < 15
+        assert len(running_calls) == 1
+        del world.seconds_by_site[2]
+        assert world.run_task() == ALL_SITES
+        assert not running_calls
+        audit_log = world.call_client(lambda client: client.get_audit_log())
+        commands = [item.command for item in audit_log.records if item.command.endswith("Task")]
+        assert commands == ["RunTask", "CancelTask", "RunTask"]
+
+
+def test_sessions_of_a_large_roster_are_spread_out_within_the_answer_timeout(monkeypatch):
+    monkeypatch.setattr(site_heartbeats, "_TASK_DELAY_SECONDS_PER_SITE", 1000.0)
+    layout = Layout(site_count=9, round_seconds=600, back_to_back=False)
+    with open_running_world(layout=layout) as world:
+        times = []
+        world.on_answer = lambda index, answer: (
+            isinstance(answer, TaskAcceptance) and times.append(world.scheduler.now)
+        )
+
+        assert world.run_task() == ALL_SITES
+
+        assert 2 < max(times) - min(times) < 8
+
+
+def test_report_and_sites_count_both_uploads_of_a_private_task_with_a_failover():
+    with open_running_world() as world:
+        inject_once(world, Confirmation, lambda: faults.crash(world, world.leader, 2.0))
+        options = {"dp_noise_multiplier": 1.0, "dp_max_epsilon": 20.0}
+
+        record = world.wait_for_record(world.submit_task(dp_clip_norms="counts[3]=1", **options))
+
+        report = world.call_client(build_privacy_report)
+        assert (record.site_count, report.attempt_count) == (9, 2)
+        assert set(report.site_epsilons.values()) == {compute_epsilon(1.0, report.delta)}
+        spendings = {PrivacyBudget(site.directory.data_directory).spending for site in world.sites}
+        assert spendings == {Spending(1.0, 2)}
