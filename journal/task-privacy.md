@@ -35,3 +35,17 @@ As in a round, the time of an answer and a timeout stay visible. Hiding them wou
 While any job is private, a command needs clip norms or `--exact`. A site that has made a private upload also checks that itself, so a withheld request or an earlier policy gets no exact values from it.
 The first version let the scheduled evaluations of a job without privacy pass, since its rounds are exact too. But a site may only evaluate that job, so they now need `evaluation_is_exact`.
 Fixed groups stay the default with noise, because a large epsilon protects less than they do.
+
+## What a review found
+
+A model that wrote none of this code confirmed the sensitivity, the noise and the accounting, and reproduced these faults. The first six are fixed.
+
+| Finding | Fix |
+| --- | --- |
+| The colluders came from the task's job and the budget from another. With 3 colluders assumed and 30 present, the true rho was 14.5 times the charge. | A private task allows for the colluders and the threat model of every private job. |
+| A sum defaulted to the largest budget. Beside a job with an epsilon of 50, one sum cost 11.7 at the sites of a job with 2. | It defaults to the smallest. |
+| A corrupt download counted as a failed function, so a coordinator could turn chosen sites into zeros. | Only the function's own failures are hidden. |
+| `evaluation_is_exact` silently overrode `dp_evaluation_clip_norms`. | The pair is refused. |
+| One site that masked wrongly cost all others 3 to 6 uploads. | A leader ends a private task after two attempts with uploads. That gives up the isolation of such a site. |
+| After one private task, the exact evaluations of `evaluate_every` failed, with a remedy that the job refused. | The result's note warns of it, and the remedy is right. |
+| A failed call restarts its process, so with several models the import's time shows the failure. NaN under a name without a norm also fails the call. | Documented |

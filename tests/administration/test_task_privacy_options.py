@@ -5,8 +5,13 @@ import re
 import pytest
 
 from secagg.administration.authority.policy import derive_policy
-from secagg.administration.privacy.tasks import PrivacyOptions, derive_task_privacy
+from secagg.administration.privacy.tasks import (
+    PrivacyOptions,
+    apply_private_threat_model,
+    derive_task_privacy,
+)
 from secagg.errors import ConfigurationError
+from tests.protocol.memory_task import create_privacy, create_request
 
 PRIVACY = {"dp_clip_norm": 1.0, "dp_noise_multiplier": 4.0, "dp_max_epsilon": 8.0}
 OWN_BUDGET = {"dp_noise_multiplier": 2.0, "dp_max_epsilon": 3.0}
@@ -23,6 +28,30 @@ def derive_privacy(is_any_job_private, **options):
 
 def test_task_is_exact_by_default_only_while_no_job_is_private():
     assert derive_privacy(False) is derive_privacy(True, is_exact=True) is None
+
+
+@pytest.mark.parametrize(("model_count", "expected_epsilon"), [(0, 3), (1, 8)])
+def test_sum_takes_the_smallest_budget_and_an_evaluation_that_of_its_job(
+    model_count, expected_epsilon
+):
+    policies = [create_policy(**PRIVACY), create_policy(**PRIVACY | OWN_BUDGET)]
+
+    privacy = derive_task_privacy(
+        PrivacyOptions(dp_clip_norms="a=1"), policies[0], policies, model_count
+    )
+
+    assert privacy.max_epsilon == expected_epsilon
+
+
+def test_noise_allows_for_the_colluders_of_every_private_job():
+    policies = [create_policy(**PRIVACY, max_colluding_sites=count) for count in (0, 1)]
+    request = create_request(privacy=create_privacy("a=1"), threat_model="semi_honest")
+
+    changed = apply_private_threat_model(request, policies, has_explicit_colluder_count=False)
+
+    assert (changed.max_colluding_sites, changed.threat_model) == (1, "malicious")
+    with pytest.raises(ConfigurationError, match="expected at least 1"):
+        apply_private_threat_model(request, policies, has_explicit_colluder_count=True)
 
 
 def test_task_takes_the_budget_of_a_private_job_or_its_own():
@@ -60,6 +89,7 @@ def test_impossible_options_are_refused(is_any_job_private, options, expected_me
     [
         (PRIVACY | {"evaluate_every": 2}, "evaluate_every also needs dp_evaluation_clip_norms"),
         ({"dp_evaluation_clip_norms": "a=1"}, "adds no noise without dp_clip_norm"),
+        (PRIVACY | {"dp_evaluation_clip_norms": "a=1", "evaluation_is_exact": True}, "excludes"),
     ],
 )
 def test_policy_never_schedules_exact_evaluations_silently(values, expected_message):

@@ -20,7 +20,7 @@ from secagg.protocol.evaluation import (
 from secagg.protocol.messages import RevealRequest
 from secagg.protocol.privacy.clip_norms import ClipNorm, parse_clip_norms
 from secagg.protocol.task_values import decode_sums, encode_values
-from secagg.protocol.tasks import privacy
+from secagg.protocol.tasks import participant, privacy
 from secagg.protocol.tasks.context import derive_task_policy
 from secagg.protocol.tasks.messages import PartRequest
 from secagg.protocol.tasks.privacy import clip_values, decode_noisy_sums, encode_noisy_values
@@ -170,3 +170,18 @@ def test_sum_has_its_stated_deviation_after_a_dropout_and_a_failover():
     assert noisy.deviations["values"] == pytest.approx(0.1 * 200 * math.sqrt(9 / 8))
     assert noise.std() == pytest.approx(noisy.deviations["values"], rel=0.02)
     assert abs(noise.mean()) < 4 * noise.std() / math.sqrt(VALUE_COUNT)
+
+
+def test_corrupt_sums_cost_each_site_at_most_two_uploads(monkeypatch):
+    task, uploaded_runs = MemoryTask(12, privacy=create_privacy("counts[3]=1")), set()
+    monkeypatch.setattr(participant, "mask_data", lambda data, seeds: bytes(len(data) + 28))
+
+    def record_upload(index, request, answer):
+        if isinstance(request, PartRequest):
+            uploaded_runs.add(request.run)
+        return answer
+
+    task.intercept_answer = record_upload
+
+    assert "2 attempts spent privacy budget without a result" in task.run().failure
+    assert len(uploaded_runs) == 2

@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from secagg.errors import ProtocolError
 from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.sharing.key_table import create_shares_request, encode_key_table
 from secagg.protocol.task_values import encode_values
@@ -151,6 +152,12 @@ def test_coordinator_cannot_tell_results_apart(site, result):
     assert site.start_task(privacy=PRIVACY) == LayoutAnswer(encode(layout))
     assert len(site.ask(site.share_keys()).data) == len(data) + 28
     assert site.read_spending() == Spending(0.5, 1)
+
+
+def test_corrupt_download_makes_the_site_withdraw_instead_of_adding_zeros(site):
+    site.compute_values = mock.AsyncMock(side_effect=ProtocolError("the digest differs"))
+
+    assert site.start_task(privacy=PRIVACY).reason is TaskExclusion.FUNCTION_FAILED
 
 
 def test_downloads_do_not_show_that_an_evaluator_has_failed(monkeypatch):

@@ -35,7 +35,8 @@ _OUTPUT_SUFFIXES = (".json", ".npz")
 _MAX_PRINTED_VALUE_COUNT = 8
 PRIVACY_NOTE = (
     "Each site clipped its values and added noise. A site whose function failed, or lacks a name "
-    "or its shape, added zeros instead, and only its own log says so."
+    "or its shape, added zeros instead, and its own log says so. These sites now refuse "
+    "tasks without noise, unless they have --exact or evaluation_is_exact=true."
 )
 
 CountEverySite = Annotated[

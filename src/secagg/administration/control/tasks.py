@@ -20,7 +20,11 @@ from secagg.administration.authority.record import (
 )
 from secagg.administration.control.synchronization import commit_decision
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.privacy.tasks import PrivacyOptions, derive_task_privacy
+from secagg.administration.privacy.tasks import (
+    PrivacyOptions,
+    apply_private_threat_model,
+    derive_task_privacy,
+)
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.tasks import (
     SHORT_ID_LENGTH,
@@ -62,7 +66,7 @@ class TaskOptions(PrivacyOptions):
     """Use about this many sites. None uses all."""
     min_site_count: int = MIN_SAMPLE_SIZE
     max_colluding_sites: int | None = None
-    """None takes that of the job's policy."""
+    """None takes that of the job's policy, or with noise the largest of any private job."""
     timeout_seconds: float = DEFAULT_TASK_TIMEOUT_SECONDS
     """The time for each site's function, including the download of any models."""
 
@@ -137,6 +141,9 @@ def _create_request(
         min_roster_serial=roster.serial,
         privacy=derive_task_privacy(options, policy, list(policies.values()), len(models)),
         waives_privacy=options.is_exact,
+    )
+    request = apply_private_threat_model(
+        request, list(policies.values()), has_explicit_colluder_count=colluder_count is not None
     )
     if len(models) > MAX_MODEL_COUNT:
         raise ConfigurationError(f"model_count={len(models)}, expected at most {MAX_MODEL_COUNT}")

@@ -38,6 +38,11 @@ def add_privacy(policy: Policy, values: Mapping[str, Any]) -> Policy:
             f"differential privacy excludes {keys[0]}, because a withdrawal would show the size of "
             f"a site's update. Set {keys[0]}=unlimited; dp_clip_norm limits every site"
         )
+    if has_clip_norms and policy.evaluation_is_exact:
+        raise ConfigurationError(
+            "evaluation_is_exact adds no noise, so it excludes dp_evaluation_clip_norms; set "
+            "evaluation_is_exact=false or dp_evaluation_clip_norms=off"
+        )
     if policy.evaluate_every and not (has_clip_norms or policy.evaluation_is_exact):
         raise ConfigurationError(
             "with differential privacy, evaluate_every also needs dp_evaluation_clip_norms, such "

@@ -1,7 +1,7 @@
 """The differential privacy that the authority signs for one task.
 
 Sites have one budget for all jobs and tasks. So while any job is private, a task is either private
-within the largest budget of those jobs, or explicitly exact.
+under the assumptions of every such job, or explicitly exact.
 """
 
 from collections.abc import Sequence
@@ -14,7 +14,7 @@ from secagg.administration.settings import parse_settings
 from secagg.errors import ConfigurationError
 from secagg.protocol.membership import Policy
 from secagg.protocol.privacy.clip_norms import parse_clip_norms, validate_value_count
-from secagg.protocol.tasks.request import TaskPrivacy
+from secagg.protocol.tasks.request import TaskPrivacy, TaskRequest
 
 _NUMBER_KEYS = ("dp_noise_multiplier", "dp_max_epsilon", "dp_delta")
 
@@ -27,7 +27,7 @@ class PrivacyOptions:
     dp_noise_multiplier: float | None = None
     dp_max_epsilon: float | None = None
     dp_delta: float | None = None
-    """These three default to those of a private job."""
+    """These three default to those of the evaluated job, or of the job with the smallest budget."""
     is_exact: bool = False
     """Add no noise, although a job is private or a site has spent part of its budget."""
 
@@ -59,20 +59,42 @@ def derive_task_privacy(
     validate_value_count(clip_norms, max(1, model_count))
     if not model_count and (names := [item.name for item in clip_norms if len(item.norms) > 1]):
         raise ConfigurationError(f"{names[0]!r} has two clip norms, but a sum has no ratios")
-    limits = _derive_limits(parse_settings(numbers), policy, largest)
+    defaults = policy
+    if not (model_count and policy.is_private):  # The sites of any job may take part.
+        defaults = min(private_policies, key=lambda item: item.dp_max_rho, default=policy)
+    limits = _derive_limits(parse_settings(numbers), defaults, largest)
     return TaskPrivacy.from_policy(limits, clip_norms)
 
 
-def _derive_limits(numbers: dict[str, float], policy: Policy, largest: Policy | None) -> Policy:
+def apply_private_threat_model(
+    request: TaskRequest, all_policies: Sequence[Policy], *, has_explicit_colluder_count: bool
+) -> TaskRequest:
+    """A private task's charge is true only if its noise allows for each private job's colluders."""
+    if request.privacy is None:
+        return request
+    policies = [item for item in all_policies if item.is_private]
+    for policy in sorted(policies, key=lambda item: -item.max_colluding_sites):
+        if policy.max_colluding_sites > request.max_colluding_sites:
+            if has_explicit_colluder_count:
+                raise ConfigurationError(
+                    f"max_colluding_sites={request.max_colluding_sites} would void the guarantee "
+                    f"of the job {policy.job}: expected at least {policy.max_colluding_sites}"
+                )
+            request = replace(request, max_colluding_sites=policy.max_colluding_sites)
+        if policy.threat_model == "malicious":
+            request = replace(request, threat_model=policy.threat_model)
+    return request
+
+
+def _derive_limits(numbers: dict[str, float], defaults: Policy, largest: Policy | None) -> Policy:
     """`largest` is the private policy with the largest budget, if any job has one."""
-    defaults = policy if policy.is_private else largest or policy
     values = {key: getattr(defaults, key) for key in _NUMBER_KEYS} | numbers
     if None in (values["dp_noise_multiplier"], values["dp_max_epsilon"]):
         raise ConfigurationError(
             "no job has differential privacy, so --dp-clip-norm also needs --dp-noise-multiplier "
             "and --dp-max-epsilon"
         )
-    unlimited = replace(policy, max_sample_count=None, max_update_norm=None, evaluate_every=None)
+    unlimited = replace(defaults, max_sample_count=None, max_update_norm=None, evaluate_every=None)
     limits = add_privacy(unlimited, values | {"dp_clip_norm": 1.0})
     if numbers.keys() <= {"dp_noise_multiplier"}:  # Another library version may round differently.
         return replace(limits, dp_max_rho=defaults.dp_max_rho)

@@ -78,9 +78,10 @@ def describe_failure(
     if TaskExclusion.PRIVACY_BUDGET in exclusions:
         lines.append("See `secagg privacy report`. A larger noise multiplier costs less budget.")
     if TaskExclusion.REQUIRES_NOISE in exclusions:
-        noise_option = "dp_evaluation_clip_norms" if is_scheduled else "--dp-clip-norm"
-        option = "evaluation_is_exact=true" if is_scheduled else "--exact"
-        lines.append(f"Add noise with {noise_option}, or sign {option}, which no epsilon covers.")
+        remedy = "Add noise with --dp-clip-norm, or sign --exact"
+        if is_scheduled:
+            remedy = "Give this job differential privacy, or set evaluation_is_exact=true"
+        lines.append(f"{remedy}, which no epsilon covers.")
     if _LOGGED_AT_SITE.intersection(exclusions):
         lines.append("Each site's log has the cause of its withdrawal.")
     if {TaskExclusion.NO_GROUP, TaskExclusion.INCOMPLETE_GROUP}.intersection(exclusions):

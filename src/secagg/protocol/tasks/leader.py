@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from secagg.errors import ProtocolError
 from secagg.protocol.membership import Roster
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE
-from secagg.protocol.tasks.attempt import Abort, TaskAttempt
+from secagg.protocol.tasks.attempt import Abort, Step, TaskAttempt
 from secagg.protocol.tasks.context import TaskContext, TaskDescriptor
 from secagg.protocol.tasks.failures import describe_failure, find_sample_error
 from secagg.protocol.tasks.groups import (
@@ -48,6 +48,8 @@ from secagg.protocol.wire import compute_digest, encode, pack_indexes
 
 MAX_ABORT_COUNT = 8
 """For each leader."""
+MAX_PRIVATE_UPLOAD_COUNT = 2
+"""For each leader. One faulty site could otherwise make all others spend their budget."""
 _DECLINE_SECONDS = 1.0
 """Another process of a site that has declined, for other jobs, may accept within this time."""
 _ISOLATION_PART_COUNT = 5
@@ -85,6 +87,7 @@ class TaskLeader:
         self._epoch = epoch
         self._answer_timeout_seconds = answer_timeout_seconds
         self._started_at = self._accepted_at = now
+        self._aborted_upload_count = 0
         self._due_sites: set[int] = set()
         self._accepted: set[int] = set()
         self._declined_at: dict[int, float] = {}
@@ -182,6 +185,7 @@ class TaskLeader:
         if isinstance(result, TaskEvidence):
             return self._create_result(self.attempt, result)
         if result is not None:
+            self._aborted_upload_count += self.attempt.step not in (Step.KEYS, Step.SHARES)
             self.attempt = None
             self.aborts.append(result)
             return self._plan_sample(present_sites, now)
@@ -285,6 +289,9 @@ class TaskLeader:
         selected = self._select_sample(present_sites, now)
         if len(self.aborts) >= MAX_ABORT_COUNT:
             return self._create_failure(f"{len(self.aborts)} attempts aborted", selected)
+        if self._request.privacy and self._aborted_upload_count >= MAX_PRIVATE_UPLOAD_COUNT:
+            text = f"{self._aborted_upload_count} attempts spent privacy budget without a result"
+            return self._create_failure(text, selected)
         self._awaited = [index for index in selected if index not in self._layouts]
         if self._awaited:
             return None

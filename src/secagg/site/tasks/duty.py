@@ -16,7 +16,12 @@ from secagg.protocol.chain import verify_link
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import ConfirmRequest, RevealRequest, WithdrawalReason
-from secagg.protocol.task_values import EncodedValues, describe_layout_difference, get_encoded_size
+from secagg.protocol.task_values import (
+    EncodedValues,
+    InvalidValuesError,
+    describe_layout_difference,
+    get_encoded_size,
+)
 from secagg.protocol.tasks.context import (
     MAX_ATTEMPT_COUNT,
     TaskContext,
@@ -243,7 +248,9 @@ class TaskDuty:
                 isinstance(error, TrainerError)
                 and error.reason is WithdrawalReason.TRAINING_TIMED_OUT
             )
-            hides_failure = call.request.privacy is not None and not has_timed_out
+            # A download does not depend on the data, and its failure must not turn into zeros.
+            depends_on_data = isinstance(error, TrainerError | InvalidValuesError)
+            hides_failure = bool(call.request.privacy) and depends_on_data and not has_timed_out
             logger.error(
                 "%s task %s: %s",
                 "contributing only noise to" if hides_failure else "withdrawing from",
