@@ -6,6 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from secagg.errors import SecaggError
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.server_step import derive_average
 from secagg.site.training import TrainResult
@@ -101,6 +102,29 @@ def test_terms_that_cancel_leave_the_average_derivable(dtype):
 
     assert np.all(version.model.get_values(0) != base["w"])
     assert_average_is_derivable(aggregation, version, 1e-5)
+
+
+def test_average_is_refused_if_the_step_exceeded_the_dtype():
+    base = {"w": np.array([-1.0, 30_000.0], np.float16)}
+    results = [TrainResult({"w": np.array([-1.0, 36_000.0], np.float16)}, 10)] * 4
+    aggregation = create_aggregation(base, None, results, 10.0)
+
+    version = aggregation.aggregate()
+
+    assert version.model.get_values(0)[1] == np.finfo(np.float16).max
+    with pytest.raises(SecaggError, match="'w' to the limit of its dtype"):
+        derive_average(version.server_step, version.model, aggregation.base, None)
+
+
+def test_unchanged_value_at_the_limit_of_the_dtype_leaves_the_average_derivable():
+    base = {"w": np.array([-65_504.0, 2.0], np.float16)}
+    results = [TrainResult({"w": np.array([-65_504.0, 3.0], np.float16)}, 10)] * 4
+    aggregation = create_aggregation(base, None, results)
+
+    version = aggregation.aggregate()
+
+    average = derive_average(version.server_step, version.model, aggregation.base, None)
+    np.testing.assert_allclose(average["w"], [-65_504.0, 3.0], atol=1e-2)
 
 
 def test_step_without_a_previous_version_has_no_momentum():

@@ -19,6 +19,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from secagg.errors import SecaggError
 from secagg.protocol.manifest import ServerStep
 from secagg.protocol.membership import Policy
 from secagg.protocol.vector import precision
@@ -130,7 +131,13 @@ def derive_average(
     for index in list_positions(unpack_flags(step.tensors, len(model.tensors))):
         tensor, base_values = model.tensors[index], base.get_values(index)
         changes = model.get_values(index).astype(np.float64)
+        is_at_limit = np.abs(changes) == float(tensor.float_limits.max)
         changes -= base_values.astype(np.float64, copy=False)
+        if changes[is_at_limit].any():
+            raise SecaggError(
+                f"cannot derive the average: the server step took tensor {tensor.name!r} to the "
+                "limit of its dtype; lower server_learning_rate or server_momentum"
+            )
         if previous is not None:
             term = _compute_momentum_term(step, base_values, previous.get_values(index))
             changes -= term * (changes != 0)
