@@ -17,6 +17,20 @@ The mechanism holds. The serious findings are in the parameters that the authori
 | R7 | Low | `site/processes/function_client.py` | A failure restarts the function's process, so the next model waits for the import. The guarantee excludes time, but the manual says that only the site's log shows a failure. | With an import of 4 s, the command named the failing site as the one that it awaited. |
 | R8 | Low | `protocol/evaluation.py` | NaN in a value without a clip norm zeroes the site's named values. | Real processes gave 21 +/- 20 instead of 600. |
 
+## State of the findings
+
+The same model repeated its experiments on the fixes in f63b8814.
+
+| ID | State | Check |
+| --- | --- | --- |
+| R1 | Fixed | The request has 30 colluders and the threat model `malicious`, and the charge is the true rho. The command refuses a lower explicit value. The rounds and scheduled evaluations of each private job still use only its own value, so a shared epsilon holds for the smallest. |
+| R2 | Fixed | The default sum takes the budget of 2, and costs 1.14. |
+| R3 | Fixed | The site withdraws without a charge. On real processes, an evaluator that is killed, exits, raises `OSError` or returns too many values still adds noise and does not withdraw. |
+| R4 | Fixed | The command refuses the pair. |
+| R5 | Limited | All six tasks fail after two uploads. So one faulty site now prevents a private task's result, is not named, and still costs the others two uploads a task. |
+| R6 | Fixed in the messages | Read. The warning comes with the result, after the sites have been charged. |
+| R7, R8 | Unchanged | The author chose to document both. |
+
 ## Checked without a finding
 
 | Subject | Check | Result |
