@@ -135,3 +135,21 @@ def test_busy_machine_leaves_the_rate_that_the_rounds_require(required_rate, min
     )
 
     assert min_rate < utilization * 1e9 < max_rate
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "required_rate", "expected_rate"),
+    [
+        pytest.param(2, 28.1e6, 126e6, id="main_job_on_two_cores"),
+        pytest.param(1, 1e6, 42e6, id="small_job"),
+        pytest.param(2, 112e6, 126e6, id="four_jobs"),
+        pytest.param(5, 28.1e6, 210e6, id="many_workers"),
+    ],
+)
+def test_first_download_budget_covers_the_paced_rate(worker_count, required_rate, expected_rate):
+    budget = BandwidthBudget()
+    budget.worker_count = worker_count
+
+    budget.allow_burst(required_rate)
+
+    assert budget.rate == expected_rate

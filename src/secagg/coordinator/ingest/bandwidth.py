@@ -37,6 +37,9 @@ _FAST_TRANSFERS_PER_WORKER = 3
 """The first budget is that of this many fast transfers, and any budget admits as many."""
 _FAST_RATE = 14e6
 """In bytes a second: the most that a stated rate demands, and the lowest budget of a worker."""
+_BURST_FACTOR = 4
+"""Of the mean rate over a round: about the rate of the paced downloads after an opening."""
+_MAX_BURST_COUNT = 3 * _FAST_TRANSFERS_PER_WORKER
 
 
 @dataclass
@@ -73,6 +76,7 @@ class BandwidthBudget:
 
     def __init__(self) -> None:
         self.worker_count = 0
+        self._burst_count = 0
         self._max_transfer_demand = _FAST_RATE
         self._transfers: dict[Hashable, _Transfer] = {}
         self._has_refused = False
@@ -80,7 +84,15 @@ class BandwidthBudget:
 
     @property
     def _max_fast_count(self) -> int:
-        return _FAST_TRANSFERS_PER_WORKER * max(1, self.worker_count)
+        return max(_FAST_TRANSFERS_PER_WORKER * max(1, self.worker_count), self._burst_count)
+
+    def allow_burst(self, required_rate: float) -> None:
+        """Start with a budget for the paced downloads of a round, even with few workers.
+
+        A budget that had to grow first would hold them back, and later release them together.
+        """
+        count = math.ceil(_BURST_FACTOR * required_rate / _FAST_RATE)
+        self._burst_count = min(count, _MAX_BURST_COUNT)
 
     @property
     def rate(self) -> float:

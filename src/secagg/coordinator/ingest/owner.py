@@ -271,6 +271,7 @@ class IngestOwner:
     async def _reserve_download(self, key: Hashable, call: messages.ReserveDownload) -> None:
         state = self._services.get_job(call.job).follower.get_loaded_state()
         settings, requested_at = state.current_settings, get_monotonic_time()
+        self._download_budget.allow_burst(self._links.workload.node_rate)
         await self._wait_for_pacer(key, call, settings.liveness_timeout_seconds)
         age_seconds = self._links.clock.get_time() - state.attempt.opened_at if state.attempt else 0
         request = TransferRequest(
