@@ -1,0 +1,69 @@
+# Where the time goes in the main job
+
+`secagg simulate scenarios/alliance.toml --report report.json`, then `python -m benchmarks.timeline_table report.json`, whose rows are condensed here.
+Three replicas with two workers each, all 2,400 sites and their links ran on 12 virtual AMD EPYC processors. No other program was given those 12, but the other 20 had a load average
+of 40 to 110, and they share the host and the disk. Each table is one run. Every version counted every live site and matched the float64 average.
+
+## At 8192fe8d, with the timeline added
+
+Times are seconds from the opening. The *mark* is when 90% of the survivors had uploaded.
+
+| | Version 1, cold, under `perf` | Version 2 | Version 3, leader killed in the upload | Version 4, leader killed in the reveal |
+| --- | --- | --- | --- | --- |
+| **Round; limit; ratio** | 390; 379; 1.03 | 387; 376; 1.03 | 394; 382; 1.03 | 396; 382; 1.04 |
+| Publication; limit | 2.08; 0.6 | 2.16; 0.6 | 2.05; 0.6 | 3.32; 0.6 |
+| Core-seconds of the replicas; limit | 288; 108 | 237; 108 | 225; 108 | 211; 108 |
+| GB from; to sites | 38.3; 96.9 | 38.3; 44.5 | 37.0; 38.3 | 37.5; 18.7 |
+| Peak Gbps over 10 s from; to sites | 2.5; 2.8 | 2.4; 3.2 | 2.2; 2.4 | 2.3; 1.8 |
+| **Phases: 50%; 90%; last site** | | | | |
+| Keys | 1.3; 2.2; 4.2 | 1.2; 1.8; 2.3 | 0.6; 0.7; 1.9 | 0.6; 0.7; 1.8 |
+| Shares | 5.4; 6.4; 6.7 | 3.4; 4.1; 4.8 | 2.8; 3.4; 3.8 | 2.6; 3.1; 3.6 |
+| Download | 1.3; 116; 129 | 31; 75; 126 | 38; 99; 129 | 68; 135; 161 |
+| Training and report | 15; 128; 178 | 52; 103; 178 | 69; 110; 183 | 94; 150; 183 |
+| The committee's two sums | 178; 178; 178 | 178; 179; 179 | 183; 183; 183 | 184; 184; 184 |
+| Upload | 285; 384; 387 | 287; 334; 385 | 283; 363; 392 | 292; 389; 392 |
+| Commit | 286; 387; 388 | 287; 351; 385 | 284; 389; 392 | 292; 390; 393 |
+| Confirmation and both reveals | 388; 389; 389 | 386; 386; 386 | 393; 393; 393 | 395; 395; 395 |
+| **Requests: median; slowest 1%** | | | | |
+| `GET /v1/head`, with the link's round trip | 0.04; 0.21 | 0.04; 0.20 | 0.04; 0.20 | 0.04; 0.20 |
+| Answer with keys; then with shares | 1.2; 2.2 and 0.9; 2.2 | 0.7; 1.6 and 0.8; 2.0 | 0.3; 1.0 and 0.7; 1.4 | 0.2; 0.6 and 0.6; 1.3 |
+| A member's reveal | 0.03; 0.11 | 0.04; 0.16 | 0.05; 0.16 | 0.20; 1.4 |
+| A delta's admission (a refused site asks again after 15 s) | | 4.3; 15.1 | 4.0; 15.7 | 4.9; 15.0 |
+| A delta's body | | 2.4; 122 | 2.4; 122 | 2.4; 122 |
+| An upload's admission | 0.4; 14.3 | 2.0; 14.3 | 1.6; 14.3 | 1.8; 16.7 |
+| An upload's body, without the narrow ones | 25; 102 | 26; 106 | 24; 98 | 26; 106 |
+| A narrow upload's ending | 2.1; 3.2 | 2.0; 3.3 | 2.7; 3.4 | 2.5; 3.2 |
+| **Survivors up to the mark, % of their time** | | | | |
+| Computing: training; answering | 4.7; 0.3 | 5.7; 0.4 | 5.1; 0.3 | 4.9; 0.2 |
+| Sending; receiving | 16.5; 3.7 | 17.3; 4.9 | 14.9; 4.1 | 16.7; 4.6 |
+| Waiting for a node's pacing of downloads; of uploads | 0; 12.6 | 6.8; 13.7 | 9.3; 12.9 | 13.7; 12.1 |
+| Waiting for other sites' reports; uploads | 37.8; 22.7 | 35.5; 14.1 | 31.7; 20.3 | 23.6; 22.8 |
+| Waiting for a checkpoint | 1.7 | 1.5 | 1.3 | 1.1 |
+| Within those: the agents' CPU time; disk time | 0.39; 0.01 | 0.35; under 0.01 | 0.31; 0.01 | 0.26; under 0.01 |
+| **Replicas up to the mark, % of samples** | | | | |
+| Computing; on disk | 22.6; 0.6 | 17.8; 0.1 | 15.5; 0.3 | 13.4; 0.3 |
+| Transfers open, and waiting for the sites' links | 76.8 | 80.6 | 83.8 | 51.3 |
+| No transfer, and waiting for sites | 0 | 1.5 | 0.5 | 35.0 |
+| Cores of one replica: workers; core; etcd and supervisor | 0.13; 0.09; 0.02 | 0.13; 0.06; 0.02 | 0.11; 0.06; 0.02 | 0.09; 0.06; 0.02 |
+| **The last sites** | | | | |
+| Of the 57 after the mark, on 2 Mbps links | 57 | 55 | 48 | 57 |
+| The very last: download; training; wait for reports; upload; reconnecting | 116; 12; 51; 207; 2 | 123; 11; 44; 204; 2 | 122; 11; 49; 205; 3 | 122; 35; 26; 205; 3 |
+
+Version 4 has two replicas. A replica's samples are taken about once a second: it is computing if a thread is runnable, and otherwise on disk if one is in uninterruptible sleep.
+Simulated sites hash their downloads but do not store them, so a real site's disk time is higher.
+
+### The limits
+
+- **Round:** the longest that one survivor needs on its own link for the delta (30.5 MB at 2 Mbps, 122 s), its training (52 to 58 s) and the narrow upload (50.5 MB, 202 s), with a coordinator that
+  takes no time. Version 1 has no delta. Its limit is the report's 263 s plus the 116 s of the model that the slow sites still lacked at the opening.
+- **Publication:** about 3,500 masks of 80 MB at 38 GB/s on each of 12 cores.
+- **Core-seconds:** TLS, sockets, files, hashes, additions and unmasking at their measured cost for each GB. It was calculated for 0.3.0 on an Intel Xeon, and not again for this processor.
+
+### Why the last were last
+
+They have the slowest links, and move bytes for 83% of the round. Everything else waits for them, and the replicas are idle in over three quarters of the samples. The very last site is one whose connection was
+reset once or twice more than the others', at about 1 s each. Its wait for reports costs nothing, because the longest trainer on such a link needs that time anyway. The leader's kill in version 3 delayed
+nine sites at 20 Mbps past the mark, but not past the last upload.
+
+So the round is within 4% of its limit, and only fewer bits on those links can shorten it much (`round-floor.md`). The 11 s above the limit in version 2 are 2 s for the download's start and its TLS
+records, 0.7 s for the two sums, 6 s in the upload, and 2.2 s for the publication.
