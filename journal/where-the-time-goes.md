@@ -54,7 +54,7 @@ Simulated sites hash their downloads but do not store them, so a real site's dis
 
 ### The limits
 
-- **Round:** the longest that one survivor needs on its own link for the delta (30.5 MB at 2 Mbps, 122 s), its training (52 to 58 s) and the narrow upload (50.5 MB, 202 s), with a coordinator that
+- **Round:** the longest that one survivor needs on its own link for the delta (30.4 MB at 2 Mbps, 122 s), its training (52 to 59 s) and the narrow upload (50.5 MB, 202 s), with a coordinator that
   takes no time. Version 1 has no delta. Its limit is the report's 263 s plus the 116 s of the model that the slow sites still lacked at the opening.
 - **Publication:** about 3,500 masks of 80 MB at 38 GB/s on each of 12 cores.
 - **Core-seconds:** TLS, sockets, files, hashes, additions and unmasking at their measured cost for each GB. It was calculated for 0.3.0 on an Intel Xeon, and not again for this processor.
@@ -62,8 +62,8 @@ Simulated sites hash their downloads but do not store them, so a real site's dis
 ### Why the last were last
 
 They have the slowest links, and move bytes for 83% of the round. Everything else waits for them, and the replicas are idle in over three quarters of the samples. The very last site is one whose connection was
-reset once or twice more than the others', at about 1 s each. Its wait for reports costs nothing, because the longest trainer on such a link needs that time anyway. The leader's kill in version 3 delayed
+reset two or three times, at about 1 s each. Its wait for reports costs nothing, because the longest trainer on such a link needs that time anyway. The leader's kill in version 3 delayed
 nine sites at 20 Mbps past the mark, but not past the last upload.
 
-So the round is within 4% of its limit, and only fewer bits on those links can shorten it much (`round-floor.md`). The 11 s above the limit in version 2 are 2 s for the download's start and its TLS
-records, 0.7 s for the two sums, 6 s in the upload, and 2.2 s for the publication.
+So the round is within 4% of its limit, and only fewer bits on those links can shorten it much (`round-floor.md`). The 11 s above the limit in version 2 are about 4 s until the last report,
+0.7 s for the two sums, 4 s in the upload, and 2.2 s for the publication.

@@ -119,6 +119,7 @@ def test_last_sites_account_for_their_time_until_the_upload_ends(timeline):
     assert [item["site"] for item in timeline["last_sites"]] == [9, 8, 7]
     assert sum(timeline["last_sites"][0]["seconds"].values()) == 29
     assert timeline["last_sites"][0]["seconds"]["uploading"] == 17
+    assert timeline["last_sites"][0]["interrupted_transfer_count"] == 0
 
 
 def test_overlapping_time_counts_for_the_first_state():

@@ -285,6 +285,29 @@ def test_consumer_that_suspends_keeps_the_bypass_and_leaves_the_loop_idle(
     assert parsed_sizes[0] < len(body) / 4
 
 
+def test_body_is_read_more_often_once_it_is_urgent(run_scenario, monkeypatch):
+    timeouts, receive_chunk = [], TlsTransport.receive_chunk
+
+    def record_timeout(transport, size, timeout_seconds):
+        timeouts.append(timeout_seconds)
+        return receive_chunk(transport, size, timeout_seconds)
+
+    async def receive_body(request):
+        async with contextlib.aclosing(iterate_body(request, 8, lambda: bool(timeouts))) as chunks:
+            async for _ in chunks:
+                pass
+        return web.Response()
+
+    async def scenario(client, endpoint):
+        await client.request(endpoint, "POST", "/", body=bytes(16 * 2**20))
+
+    monkeypatch.setattr(TlsTransport, "receive_chunk", record_timeout)
+    run_scenario(receive_body, scenario)
+
+    assert timeouts[0] >= 4
+    assert max(timeouts[1:]) <= 1.5
+
+
 def send_body_prefix(context, endpoint, size):
     """Return a blocking TLS socket that has sent `size` bytes of `BYPASSED_BODY`."""
     sock = socket.create_connection((endpoint.host, endpoint.port), TIMEOUT_SECONDS)

@@ -3,7 +3,7 @@
 A server whose handlers call `iterate_body` must run `close_after_bypass` before each response.
 """
 
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 
 from aiohttp import web
 
@@ -11,6 +11,8 @@ from secagg.concurrency import get_aligned_delay
 from secagg.protocol.wire import BytesLike
 from secagg.transport.tls_server import TlsTransport
 
+URGENT_READ_COUNT = 8
+"""For each interval of `iterate_body`, while something waits for the body's next bytes."""
 _MIN_BYPASSED_BYTES = 2**20
 """A smaller body would not repay the setup of a bypass."""
 _MAX_SKIPPED_BYTES = 8 * 2**20
@@ -35,13 +37,14 @@ def _advance_parser(request: web.Request, bypassed_size: int) -> None:
 
 
 async def iterate_body(
-    request: web.Request, interval_seconds: float
+    request: web.Request, interval_seconds: float, is_urgent: Callable[[], bool] = lambda: False
 ) -> AsyncGenerator[BytesLike, None]:
     """Yield the body in chunks, each valid until the next. The caller must close the generator.
 
     A large body bypasses aiohttp's parser and its copies. The bytes of an incomplete chunk then
     wait in the socket until a multiple of `interval_seconds`, at most 1.5 intervals, so that all
-    slow bodies of a process share one wake-up.
+    slow bodies of a process share one wake-up. While `is_urgent()`, the interval is divided by
+    `URGENT_READ_COUNT`.
     """
     remaining_size, transport = request.content_length or 0, request.transport
     if remaining_size < _MIN_BYPASSED_BYTES or not isinstance(transport, TlsTransport):
@@ -60,9 +63,10 @@ async def iterate_body(
             yield parsed
         del parsed
         while remaining_size > 0:
-            delay_seconds = get_aligned_delay(interval_seconds)
-            if delay_seconds < interval_seconds / 2:  # A fast body then still fills its chunk.
-                delay_seconds += interval_seconds
+            seconds = interval_seconds / (URGENT_READ_COUNT if is_urgent() else 1)
+            delay_seconds = get_aligned_delay(seconds)
+            if delay_seconds < seconds / 2:  # A fast body then still fills its chunk.
+                delay_seconds += seconds
             async with transport.receive_chunk(remaining_size, delay_seconds) as records:
                 data = records[:remaining_size]
                 remaining_size -= len(records)

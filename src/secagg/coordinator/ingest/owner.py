@@ -90,6 +90,7 @@ class IngestOwner:
     async def _pace_downloads(self) -> NoReturn:
         while True:
             await self._transfers_changed.wait_until(lambda: self._paced_downloads)
+            self._download_budget.allow_burst(self._links.workload.node_rate)
             await asyncio.sleep(SAMPLE_SECONDS)
             for job, view in self._links.views.items():
                 now = self._links.clock.get_time()
@@ -271,7 +272,6 @@ class IngestOwner:
     async def _reserve_download(self, key: Hashable, call: messages.ReserveDownload) -> None:
         state = self._services.get_job(call.job).follower.get_loaded_state()
         settings, requested_at = state.current_settings, get_monotonic_time()
-        self._download_budget.allow_burst(self._links.workload.node_rate)
         await self._wait_for_pacer(key, call, settings.liveness_timeout_seconds)
         age_seconds = self._links.clock.get_time() - state.attempt.opened_at if state.attempt else 0
         request = TransferRequest(

@@ -19,7 +19,7 @@ from secagg.coordinator.ingest.mirror_recovery import MirrorRecovery
 from secagg.coordinator.ingest.open_run import find_open_run, wait_for_open_run
 from secagg.coordinator.ingest.staging import Appender
 from secagg.coordinator.ingest.state import get_stall_seconds
-from secagg.coordinator.request_body import iterate_body
+from secagg.coordinator.request_body import URGENT_READ_COUNT, iterate_body
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.worker.admission import Admission
 from secagg.protocol.messages import MAX_PROBE_BYTES, UploadProgress
@@ -27,9 +27,6 @@ from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.rounds.view import RunView
 from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.errors import ErrorCode, RequestError
-
-_ENDING_POLL_COUNT = 8
-"""For each interval at which a worker writes its slow uploads. Another worker may be the writer."""
 
 
 class UploadHandlers:
@@ -106,7 +103,8 @@ class UploadHandlers:
     async def receive_ending(self, request: web.Request) -> web.Response:
         """The body follows the vector, whose slices from `offset` on are omitted, and so zeros.
 
-        The last bytes before `offset` may still be arriving on the site's other connection.
+        The last bytes before `offset` may still be arriving on the site's other connection, which
+        another worker may serve.
         """
         run, upload = await self._authorize(request)
         offset, files = parse_integer(request, "offset"), self._staging.get_run(run)
@@ -125,7 +123,7 @@ class UploadHandlers:
                 raise RequestError(
                     ErrorCode.WRONG_OFFSET, f"the upload ends before offset={offset}"
                 )
-            await asyncio.sleep(get_chunk_seconds(run.attempt.settings) / _ENDING_POLL_COUNT)
+            await asyncio.sleep(get_chunk_seconds(run.attempt.settings) / URGENT_READ_COUNT)
             self._validate_open_slot(upload)
         async with files.open_appender(upload.slot, offset) as append_bytes:
             for start in range(offset, vector_size, PIECE_BYTES):
@@ -143,7 +141,13 @@ class UploadHandlers:
         append_bytes: Appender,
     ) -> None:
         loop, stall_seconds = asyncio.get_running_loop(), get_stall_seconds(run)
-        chunks = iterate_body(request, get_chunk_seconds(run.attempt.settings))
+
+        def may_stop_early() -> bool:
+            """The body then stalls before its end, and the round waits for its last bytes."""
+            current = find_open_run(self._follower, upload.run)
+            return current is not None and current.get_slice_limit(upload.slot) is not None
+
+        chunks = iterate_body(request, get_chunk_seconds(run.attempt.settings), may_stop_early)
         async with asyncio.timeout(stall_seconds) as timeout, contextlib.aclosing(chunks):
             async for chunk in chunks:
                 timeout.reschedule(loop.time() + stall_seconds)

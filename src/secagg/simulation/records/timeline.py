@@ -61,6 +61,13 @@ def _get_body_interval(request: events.RequestEnded) -> Interval | None:
     return None
 
 
+def _count_interruptions(requests: Sequence[events.RequestEnded]) -> int:
+    """An upload that omits slices cancels its last body once its ending is acknowledged."""
+    failure_count = sum(not item.is_complete for item in requests if _get_body_interval(item))
+    has_ending = any(item.is_complete and item.route.endswith("/ending") for item in requests)
+    return max(0, failure_count - has_ending)
+
+
 def _select_events(items: Sequence[EventT], span: Interval) -> Sequence[EventT]:
     """`items` are sorted by time."""
     start, stop = (bisect.bisect(items, bound, key=lambda item: item.time) for bound in span)
@@ -176,10 +183,7 @@ class TimelineReporter:
                 {
                     "site": site,
                     "link": int(self._population.link_indexes[site]),
-                    "interrupted_transfer_count": sum(
-                        not item.is_complete and _get_body_interval(item) is not None
-                        for item in requests_by_site[site]
-                    ),
+                    "interrupted_transfer_count": _count_interruptions(requests_by_site[site]),
                     "seconds": attribute_time(intervals[site], (opened_at, upload_times[site])),
                 }
                 for site in last_sites
