@@ -456,7 +456,7 @@ def find_undetected_injections(history):
         changed = pickle.loads(serialized)
         try:
             inject(changed)
-        except (StopIteration, LookupError, ValueError):
+        except (StopIteration, LookupError, TypeError, ValueError):
             yield f"{inject.__name__} found no record to change"
             continue
         if set(check(changed)) <= set(check(history)):

@@ -13,18 +13,20 @@ from pathlib import Path
 from typing import NoReturn
 
 from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from secagg.concurrency import sleep_aligned
 from secagg.configuration import NodeDirectory
-from secagg.identity.certificates import create_subject, generate_key
-from secagg.identity.issuance import CA_LIFETIME
+from secagg.identity.certificates import create_subject
 from secagg.identity.revocations import load_revocations
 from secagg.storage.files import write_durably
 
 POLL_SECONDS = 0.5
 _FILE_CHECK_POLL_COUNT = 8
 """Between checks of a file that this process has no reason to rewrite."""
+_ISSUED_AT = datetime(2020, 1, 1, tzinfo=UTC)
+_EXPIRES_AT = datetime(9999, 1, 1, tzinfo=UTC)
 
 
 class EtcdRevocationList:
@@ -51,20 +53,25 @@ class EtcdRevocationList:
             await asyncio.to_thread(self._update_file, stored_numbers)
 
     def _update_file(self, serial_numbers: list[int]) -> None:
-        """An unchanged list needs no write, so it does not fail on a full disk."""
-        with contextlib.suppress(OSError, ValueError, x509.InvalidVersion):
-            stored_list = x509.load_der_x509_crl(self._path.read_bytes())
-            if [entry.serial_number for entry in stored_list] == serial_numbers:
+        """An unchanged list needs no write, so it does not fail on a full disk.
+
+        The bytes are compared, because etcd refuses damaged files that this library still parses.
+        """
+        encoded_list = self._encode_list(serial_numbers)
+        with contextlib.suppress(OSError):
+            if self._path.read_bytes() == encoded_list:
                 return
-        write_durably(self._path, self._encode_list(serial_numbers))
+        write_durably(self._path, encoded_list)
 
     def _encode_list(self, serial_numbers: list[int]) -> bytes:
-        now = datetime.now(UTC)
-        entries = [x509.RevokedCertificateBuilder(number, now).build() for number in serial_numbers]
+        """Equal lists have equal bytes, because the dates and the Ed25519 key are constants."""
+        entries = [
+            x509.RevokedCertificateBuilder(number, _ISSUED_AT).build() for number in serial_numbers
+        ]
         builder = x509.CertificateRevocationListBuilder(
-            create_subject("node", self._config.name), now, now + CA_LIFETIME, [], entries
+            create_subject("node", self._config.name), _ISSUED_AT, _EXPIRES_AT, [], entries
         )
-        signed_list = builder.sign(generate_key("node"), hashes.SHA256())
+        signed_list = builder.sign(Ed25519PrivateKey.from_private_bytes(bytes(32)), None)
         return signed_list.public_bytes(serialization.Encoding.DER)
 
     async def wait_for_change(self) -> set[str]:
