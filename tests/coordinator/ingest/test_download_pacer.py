@@ -85,8 +85,10 @@ def create_view(sites):
     )
 
 
-def run_downloads(sites, *, has_prefetch=True, earlier_training_seconds=0.0):
-    view = create_view(sites)
+def run_downloads(sites, *, has_prefetch=True, earlier_training_seconds=0.0, loaded_at=0.0):
+    """Until `loaded_at`, the nodes' views are those of the previous attempt."""
+    view, stale_view = create_view(sites), create_view([])
+    vars(stale_view.state.attempt).update(opened_at=-390, report_deadline=-90, upload_deadline=180)
     for node_index in range(3):
         pacer, node_sites = DownloadPacer(), {site.index: site for site in sites[node_index::3]}
         if has_prefetch:
@@ -98,15 +100,16 @@ def run_downloads(sites, *, has_prefetch=True, earlier_training_seconds=0.0):
         while any(site.started_at is None for site in node_sites.values()):
             now += STEP_SECONDS
             assert now < view.run.attempt.report_deadline
+            inputs = (view if now >= loaded_at else stale_view, now, view.state)
             for key, site in node_sites.items():
                 if now == site.requested_at:
-                    if not pacer.add_request(key, site.create_request(), site.rate, view, now):
+                    if not pacer.add_request(key, site.create_request(), site.rate, *inputs):
                         site.started_at = now
                 elif site.started_at is not None and site.rate <= SLOW_RATE:
                     size = site.get_sent_size(now)
                     if size > site.get_sent_size(now - STEP_SECONDS):
                         pacer.record_progress(key, size, now, has_ended=size == site.size)
-            for key in pacer.select_downloads(view, now):
+            for key in pacer.select_downloads(*inputs):
                 node_sites[key].started_at = now
     return sites
 
@@ -133,6 +136,14 @@ def test_main_job_has_a_low_peak_and_no_later_report(seed, trained_fraction, max
     assert get_peak_gbps(sites) < max_gbps
     assert get_added_seconds(sites) < 1e-6
     assert get_longest_wait([site for site in sites if site.rate == SLOW_RATE]) == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_downloads_are_paced_while_the_node_still_loads_the_new_version(seed):
+    sites = run_downloads(create_sites(seed), loaded_at=3.0)
+
+    assert get_peak_gbps(sites) < 2.5
+    assert get_added_seconds(sites) < 1e-6
 
 
 @pytest.mark.parametrize("seed", range(3))

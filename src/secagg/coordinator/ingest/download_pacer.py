@@ -22,6 +22,7 @@ from secagg.protocol.rounds.pacing import (
     get_transfer_seconds,
     is_slow,
 )
+from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView
 
 _MIN_SLOW_FRACTION = SLOW_FRACTION / 3
@@ -80,12 +81,22 @@ class DownloadPacer:
         """They include prefetches, because their sites may be sampled before they end."""
 
     def add_request(
-        self, key: Hashable, request: ModelDownload, rate: int, view: StateView, now: float
+        self,
+        key: Hashable,
+        request: ModelDownload,
+        rate: int,
+        view: StateView,
+        now: float,
+        state: ClusterState | None = None,
     ) -> bool:
-        """Return whether the download must wait until `select_downloads` returns its key."""
+        """Return whether the download must wait until `select_downloads` returns its key.
+
+        `state` is the newest one. Sites ask while a core still loads the model for its `view`.
+        """
         self._record_training_time(request)
-        attempt = view.state.attempt
-        settings, download = view.state.current_settings, _WaitingDownload(request, rate)
+        state = state or view.state
+        attempt = state.attempt
+        settings, download = state.current_settings, _WaitingDownload(request, rate)
         self._slow_downloads = {
             item_key: item
             for item_key, item in self._slow_downloads.items()
@@ -104,7 +115,7 @@ class DownloadPacer:
             return False
         if download.get_latest_start(attempt.report_deadline, 0.0) <= now:
             return False
-        if not self._awaits_requests(view, now) and self._estimate_last_report(view, now) <= now:
+        if not self._awaits_requests(state, now) and self._estimate_last_report(view, now) <= now:
             return False
         self._waiting[key] = download
         return True
@@ -133,9 +144,9 @@ class DownloadPacer:
         download.ends_at = min(download.ends_at, now + missing_size / download.rate)
         download.updated_at = math.inf if has_ended else now
 
-    def _awaits_requests(self, view: StateView, now: float) -> bool:
+    def _awaits_requests(self, state: ClusterState, now: float) -> bool:
         """Slow links ask last. They are expected only if one has downloaded recently."""
-        if (attempt := view.state.attempt) is None or not self._slow_downloads:
+        if (attempt := state.attempt) is None or not self._slow_downloads:
             return False
         return now < attempt.opened_at + attempt.settings.liveness_timeout_seconds / 3
 
@@ -171,8 +182,11 @@ class DownloadPacer:
                 unstated_count += not request.training_seconds
         return last_report_time
 
-    def select_downloads(self, view: StateView, now: float) -> list[Hashable]:
-        """Return the keys of the waiting downloads that start now."""
+    def select_downloads(
+        self, view: StateView, now: float, state: ClusterState | None = None
+    ) -> list[Hashable]:
+        """Return the keys of the waiting downloads that start now. See `add_request`."""
+        state = state or view.state
         last_report_time = self._estimate_last_report(view, now)
         stated_seconds = self._training_seconds.values()
         assumed_seconds = (
@@ -181,7 +195,7 @@ class DownloadPacer:
 
         def get_latest_start(download: _WaitingDownload) -> float:
             start = download.get_latest_start(last_report_time, assumed_seconds)
-            if download.request.training_seconds or (attempt := view.state.attempt) is None:
+            if download.request.training_seconds or (attempt := state.attempt) is None:
                 return start
             end_time = attempt.opened_at + _UNTRAINED_END_FRACTION * attempt.settings.round_seconds
             return min(start, download.get_latest_start(end_time, 0.0))
@@ -190,7 +204,7 @@ class DownloadPacer:
         reservations, node_rate, due_count = self._reservations, _MIN_RATE, 0
         if not all(download.request.training_seconds for _, download in waiting):
             node_rate = _UNTRAINED_RATE
-        if not self._awaits_requests(view, now):
+        if not self._awaits_requests(state, now):
             # The lowest constant rate at which each download starts by its latest start.
             due_count = sum(get_latest_start(download) <= now for _, download in waiting)
             size = reservations.get_size(now, math.inf)

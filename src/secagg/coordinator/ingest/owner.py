@@ -93,8 +93,8 @@ class IngestOwner:
             self._download_budget.allow_burst(self._links.workload.node_rate)
             await asyncio.sleep(SAMPLE_SECONDS)
             for job, view in self._links.views.items():
-                now = self._links.clock.get_time()
-                for key in self._download_pacers[job].select_downloads(view, now):
+                now, state = self._links.clock.get_time(), self._links.states.get(job)
+                for key in self._download_pacers[job].select_downloads(view, now, state):
                     self._paced_downloads[key].set()
 
     async def _wait_for_pacer(
@@ -104,7 +104,8 @@ class IngestOwner:
         if call.model is None or (view := self._links.views.get(call.job)) is None:
             return
         pacer = self._download_pacers[call.job]
-        if not pacer.add_request(key, call.model, call.rate, view, self._links.clock.get_time()):
+        now, state = self._links.clock.get_time(), self._links.states.get(call.job)
+        if not pacer.add_request(key, call.model, call.rate, view, now, state):
             return
         may_start = self._paced_downloads[key] = asyncio.Event()
         self._transfers_changed.notify()
