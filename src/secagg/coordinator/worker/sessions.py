@@ -366,7 +366,8 @@ class SessionHub:
             session.is_reporting = not session.is_reporting
             if session.is_reporting and session.report is not None:
                 self._follower.send_event(SiteEvent(session.index, session.report), is_urgent=False)
-        session.is_active = is_active = is_active or bool(state.open_tasks)
+        session.is_active = is_active  # A task has its own session, so a batch may read this one.
+        is_active = is_active or bool(state.open_tasks)
         if (factor := self._get_interval_factor(session, view, outlook)) != session.interval_factor:
             session.watchdog.discount_ticks(2 * session.interval_factor)
             session.interval_factor = factor
