@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -195,3 +197,30 @@ def test_connected_replica_without_a_vote_is_a_problem():
     [problem] = diagnosis.list_node_problems([node], "a")
 
     assert (problem.nodes, "keep the other replicas running" in problem.remedy) == (("b",), True)
+
+
+@pytest.mark.parametrize(
+    ("spent_count", "values", "expected"),
+    [
+        pytest.param(5, {}, "healthy", id="enough_other_sites"),
+        pytest.param(6, {}, "stalled", id="too_few_other_sites"),
+        pytest.param(30, {}, "stalled", id="all_sites"),
+        pytest.param(
+            30, {"last_attempt": create_record(1, {}), "slot_at": 0.0}, "warning", id="not_due"
+        ),
+        pytest.param(30, {"settings": Settings(max_versions=0)}, "healthy", id="finished"),
+    ],
+)
+def test_spent_privacy_budgets_stall_a_job_that_needs_those_sites(spent_count, values, expected):
+    state = ClusterState(
+        head=MEMBERSHIP.manifest,
+        signed_policy=b"",
+        roster=create_blob_ref(0, b""),
+        **{"settings": Settings()} | values,
+    )
+    view = SimpleNamespace(state=state, roster=MEMBERSHIP.roster, policy=MEMBERSHIP.policy)
+
+    problems = diagnosis.list_privacy_budget_problems(view, range(30), range(spent_count), 100.0)
+
+    assert compute_verdict(problems) == expected
+    assert all(problem.site_count == spent_count for problem in problems)

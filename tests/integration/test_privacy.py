@@ -85,7 +85,9 @@ def test_budget_covers_all_jobs_and_outlasts_reverts_and_restarts(create_deploym
     run_command("model", "revert", path, "--to", 0, "--accept-disclosure")
     wait_until_spent()
 
-    assert deployment.get_status().head_version == 2
+    status = deployment.get_status()
+    assert status.head_version == 2
+    assert "privacy_budget_spent" in {problem.code for problem in status.problems}
     report = read_json_output("privacy", "report", deployment.get_site_directory("site-1").path)
     assert report["attempt_count"] == 3
     assert report["private_jobs"]["default"] == {

@@ -35,6 +35,7 @@ class ProblemCode(StrEnum):
     SITES_AHEAD = "sites_ahead"
     FROZEN_PART_PENDING = "frozen_part_pending"
     WRONG_TRAINER_VERSION = "wrong_trainer_version"
+    PRIVACY_BUDGET_SPENT = "privacy_budget_spent"
     ORGANIZATION_LEFT_OUT = "organization_left_out"
     MODEL_UNCHANGED = "model_unchanged"
     TENSORS_EXPOSED = "tensors_exposed"

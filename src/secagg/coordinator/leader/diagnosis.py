@@ -15,8 +15,10 @@ from secagg.protocol.health import NodeSample
 from secagg.protocol.jobs import format_job_option
 from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion, NodeStatus
+from secagg.protocol.rounds.eligibility import can_fill_sample
 from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.rounds.view import StateView
 from secagg.protocol.trainer_version import describe_trainer_version
 from secagg.protocol.verdict import (
     MAX_NAMED_SITE_COUNT,
@@ -218,6 +220,26 @@ def list_trainer_version_problems(
         Verdict.STALLED if is_blocking else Verdict.WARNING,
     )
     return [_name_sites(problem, roster, sorted(stated_versions))]
+
+
+def list_privacy_budget_problems(
+    view: StateView, connected: Collection[int], spent_indexes: Collection[int], now: float
+) -> list[Problem]:
+    """Spent budgets are routine while the other sites fill a sample, and after training."""
+    idle_seconds = get_idle_seconds(view.state, now)
+    if not spent_indexes or idle_seconds == float("inf"):
+        return []
+    if can_fill_sample(view, set(connected) - set(spent_indexes)):
+        return []
+    is_due = view.state.attempt is None and idle_seconds <= 0
+    problem = Problem(
+        ProblemCode.PRIVACY_BUDGET_SPENT,
+        f"too few connected sites remain for a sample, because {len(spent_indexes)} site(s) have "
+        "no privacy budget for another upload",
+        REMEDY_BY_EXCLUSION[Exclusion.PRIVACY_BUDGET],
+        Verdict.STALLED if is_due else Verdict.WARNING,
+    )
+    return [_name_sites(problem, view.roster, sorted(spent_indexes))]
 
 
 def list_opening_problems(overdue_seconds: float, waiting_reason: str | None) -> list[Problem]:

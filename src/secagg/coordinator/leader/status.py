@@ -151,6 +151,9 @@ def build_status(
             *_list_trainer_version_problems(
                 leader, ineligible[Exclusion.WRONG_TRAINER_VERSION], now
             ),
+            *diagnosis.list_privacy_budget_problems(
+                leader.view, leader.presence.connected, ineligible[Exclusion.PRIVACY_BUDGET], now
+            ),
             *diagnosis.list_change_problems(state.last_attempt),
             *diagnosis.list_duplicate_problems(
                 leader.view.roster, leader.processes.list_duplicated_sites()
