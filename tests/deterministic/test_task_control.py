@@ -1,10 +1,14 @@
 """Cancelled tasks, the priority of rounds over tasks, and the budget of a repeated upload."""
 
+import asyncio
+
 import pytest
 
-from secagg.administration.control.tasks import cancel_task
+from secagg.administration.authority.record import lock_authority_path
+from secagg.administration.control.tasks import cancel_task, submit_task
 from secagg.administration.privacy.accounting import compute_epsilon
 from secagg.administration.privacy.report import build_privacy_report
+from secagg.errors import ConfigurationError
 from secagg.protocol.messages import Confirmation
 from secagg.protocol.rounds import site_heartbeats
 from secagg.protocol.tasks.messages import TaskAcceptance
@@ -75,3 +79,23 @@ def test_report_and_sites_count_both_uploads_of_a_private_task_with_a_failover()
         assert set(report.site_epsilons.values()) == {compute_epsilon(1.0, report.delta)}
         spendings = {PrivacyBudget(site.directory.data_directory).spending for site in world.sites}
         assert spendings == {Spending(1.0, 2)}
+
+
+def test_simultaneous_submissions_wait_for_the_authority_lock():
+    """The first one holds the lock while it installs the groups."""
+    with open_running_world() as world:
+
+        async def submit_tasks(client):
+            return await asyncio.gather(
+                *(submit_task(client, world.federation, TASK) for _ in range(2))
+            )
+
+        for request in world.call_client(submit_tasks):
+            assert world.check_result(world.wait_for_record(request)) == ALL_SITES
+
+        async def submit_until_timeout(client):
+            with pytest.raises(ConfigurationError, match="another command is changing"):
+                await submit_task(client, world.federation, TASK)
+
+        with lock_authority_path(world.federation):
+            world.call_client(submit_until_timeout)

@@ -302,6 +302,10 @@ def _create_ca(path: Path, kind: str, suffix: str) -> CertificateAuthority:
     return ca
 
 
+class AuthorityLockedError(ConfigurationError):
+    """Another command holds the authority's lock."""
+
+
 @contextlib.contextmanager
 def lock_authority(directory: FederationDirectory) -> Iterator[Authority]:
     with lock_authority_path(directory) as path:
@@ -331,8 +335,10 @@ def lock_authority_path(directory: FederationDirectory) -> Iterator[Path]:
     """Exclude every other command that changes the authority's state. Needs no passphrase."""
     path = _require_authority_path(directory)
     with (path / "lock").open("a") as lock_file:
-        acquire_lock(
-            lock_file.fileno(), f"another command is changing {path}; retry when it has finished"
-        )
+        message = f"another command is changing {path}; retry when it has finished"
+        try:
+            acquire_lock(lock_file.fileno(), message)
+        except ConfigurationError:
+            raise AuthorityLockedError(message) from None
         delete_temporary_files(path)  # That of a killed `passphrase` holds an unencrypted key.
         yield path

@@ -13,6 +13,7 @@ from secagg.administration.authority.groups import (
     require_usable_group,
 )
 from secagg.administration.authority.record import (
+    AuthorityLockedError,
     AuthorityState,
     lock_authority,
     lock_authority_path,
@@ -33,6 +34,7 @@ from secagg.administration.queries.tasks import (
     load_task_result,
 )
 from secagg.administration.settings import requires_groups
+from secagg.concurrency import get_monotonic_time
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Policy, Roster, TrainerConfig, verify_policy
@@ -56,6 +58,7 @@ from secagg.protocol.wire import BlobRef, BytesLike, decode, encode
 
 DEFAULT_TASK_TIMEOUT_SECONDS = 300.0
 _POLL_SECONDS = 0.05
+_LOCK_RETRY_SECONDS = 0.25
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -157,19 +160,15 @@ def _create_request(
     return decode(encode(request), TaskRequest)
 
 
-async def submit_task(
+async def _sign_request(
     client: ClusterClient,
     directory: FederationDirectory,
     name: str,
-    *,
-    models: Sequence[TaskModel] = (),
-    files: Mapping[BlobRef, BytesLike] | None = None,
-    config: TrainerConfig | None = None,
-    options: TaskOptions | None = None,
-) -> TaskRequest:
-    """Open a task with the privacy parameters of `client.job`. `files` are its candidates."""
-    options = options or TaskOptions()
-    validate_task_name(name)
+    models: Sequence[TaskModel],
+    config: TrainerConfig,
+    options: TaskOptions,
+) -> tuple[TaskRequest, bytes]:
+    """Each retry reads the roster again, because the lock's holder may have changed it."""
     status = await client.get_status()
     roster = await client.get_roster(status.roster_digest)
     if not options.accepts_disclosure:
@@ -183,8 +182,37 @@ async def submit_task(
             raise ConfigurationError(
                 "the cluster lacks the newest roster; run `secagg authority sync` first"
             )
-        request = _create_request(name, models, config or {}, options, policy, state, roster)
-        signature = sign_payload(authority.signing_key, "task", encode(request))
+        request = _create_request(name, models, config, options, policy, state, roster)
+        return request, sign_payload(authority.signing_key, "task", encode(request))
+
+
+async def submit_task(
+    client: ClusterClient,
+    directory: FederationDirectory,
+    name: str,
+    *,
+    models: Sequence[TaskModel] = (),
+    files: Mapping[BlobRef, BytesLike] | None = None,
+    config: TrainerConfig | None = None,
+    options: TaskOptions | None = None,
+) -> TaskRequest:
+    """Open a task with the privacy parameters of `client.job`. `files` are its candidates.
+
+    Tasks run concurrently, so this waits up to `client.timeout_seconds` for the authority's lock.
+    """
+    options = options or TaskOptions()
+    validate_task_name(name)
+    deadline = get_monotonic_time() + client.timeout_seconds
+    while True:
+        try:
+            request, signature = await _sign_request(
+                client, directory, name, models, config or {}, options
+            )
+            break
+        except AuthorityLockedError:
+            if get_monotonic_time() >= deadline:
+                raise
+        await asyncio.sleep(_LOCK_RETRY_SECONDS)
     for blob, data in (files or {}).items():
         await client.upload_file(f"/v1/tasks/files/{blob.digest.hex()}", data)
     await client.post_document("/v1/tasks", AuthorizedTask(encode(request), signature))
