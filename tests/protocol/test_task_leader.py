@@ -17,7 +17,7 @@ from secagg.protocol.tasks.masking import PART_BYTES
 from secagg.protocol.tasks.messages import LayoutAnswer, PartAnswer, TaskWithdrawal
 from secagg.protocol.tasks.records import TaskExclusion
 from secagg.protocol.wire import unpack_indexes
-from tests.protocol.memory_task import MemoryTask
+from tests.protocol.memory_task import ANSWER_TIMEOUT_SECONDS, MemoryTask
 
 ANSWER_TYPES = [LayoutAnswer, KeysAnswer, SharesAnswer, PartAnswer, Confirmation, RevealAnswer]
 THREE_PART_VALUE_COUNT = 2 * PART_BYTES // 48 + 1
@@ -160,6 +160,25 @@ def test_two_equally_common_layouts_fail_the_task():
     task.arrays[:3] = [{"other": 1}] * 3
 
     assert "none are the most common" in task.run().failure
+
+
+@pytest.mark.parametrize("hung_sites", [set(), {0}], ids=["all_fail", "one_hangs"])
+def test_function_that_fails_everywhere_is_reported_for_every_site(hung_sites):
+    task = MemoryTask(9)
+    task.intercept_answer = lambda index, request, answer: None
+    while len(task.computing_sites) < 9:
+        task.run_step()
+    pending_sites, outcome = sorted(task.computing_sites - hung_sites), None
+    withdrawal = TaskWithdrawal(TaskExclusion.FUNCTION_FAILED)
+
+    while pending_sites and not outcome:
+        task.leader.receive_answer(pending_sites.pop(), withdrawal, task.now)
+        outcome = task.leader.plan_step(task.present_sites, task.now)
+    failed_at = task.now
+    outcome = outcome or task.run()
+
+    assert list_excluded(outcome, TaskExclusion.FUNCTION_FAILED) == set(range(9)) - hung_sites
+    assert task.now <= failed_at + ANSWER_TIMEOUT_SECONDS
 
 
 def test_only_the_sample_and_its_replacements_run_their_functions():

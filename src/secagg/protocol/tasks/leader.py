@@ -12,6 +12,7 @@ answer from the values that they have kept. A second sum is as safe as the first
 union of complete groups, or the authority has accepted disclosure.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -87,6 +88,7 @@ class TaskLeader:
         self._epoch = epoch
         self._answer_timeout_seconds = answer_timeout_seconds
         self._started_at = self._accepted_at = now
+        self._failure_deadline = math.inf
         self._aborted_upload_count = 0
         self._due_sites: set[int] = set()
         self._accepted: set[int] = set()
@@ -293,7 +295,7 @@ class TaskLeader:
             text = f"{self._aborted_upload_count} attempts spent privacy budget without a result"
             return self._create_failure(text, selected)
         self._awaited = [index for index in selected if index not in self._layouts]
-        if self._awaited:
+        if self._awaited or self._awaits_further_failures(selected, present_sites, now):
             return None
         if self._sum_layout is None and self._layouts:
             counts = Counter(self._layouts.values()).most_common(2)
@@ -308,6 +310,22 @@ class TaskLeader:
             return self._create_failure(cause, selected)
         self._open_attempt(sorted(selected), self._sum_layout or b"", now)
         return None
+
+    def _awaits_further_failures(
+        self, selected: list[int], present_sites: Collection[int], now: float
+    ) -> bool:
+        """A task that fails with a function first collects the outcomes of the running calls.
+
+        Its failure would otherwise name only the first site of each group.
+        """
+        if not self._find_sample_error(selected):
+            return False
+        if TaskExclusion.FUNCTION_FAILED not in self._failures.values():
+            return False
+        self._failure_deadline = min(self._failure_deadline, now + self._answer_timeout_seconds)
+        if now < self._failure_deadline:
+            self._awaited = [index for index in self._compute_deadlines if index in present_sites]
+        return bool(self._awaited)
 
     def _open_attempt(self, sample: list[int], encoded_layout: bytes, now: float) -> None:
         task = self.open_task.task
