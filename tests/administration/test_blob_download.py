@@ -6,9 +6,11 @@ import pytest
 
 from secagg.administration.progress import ignore_progress
 from secagg.administration.queries.download import BlobDownload
-from secagg.administration.queries.failover import MissingFileError
+from secagg.administration.queries.failover import MissingFileError, combine_errors
+from secagg.errors import UnavailableError
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import create_blob_ref
+from secagg.transport.client import ArchiveUnavailableError
 from secagg.transport.errors import ErrorCode, RequestError
 
 
@@ -29,3 +31,11 @@ def test_slow_rebuild_of_a_lost_model_ends_as_a_missing_file():
 
     with pytest.raises(MissingFileError):
         asyncio.run(download.run(endpoints, 1.0))
+
+
+def test_archive_outage_is_not_reported_as_a_lost_majority_or_a_missing_file():
+    error = combine_errors([UnavailableError("refused"), ArchiveUnavailableError("no destination")])
+
+    assert type(error) is UnavailableError
+    assert "secagg archive status" in str(error)
+    assert "majority" not in str(error)

@@ -387,6 +387,8 @@ def test_rounds_continue_while_the_buckets_hang_or_are_down(create_archive, tmp_
         assert error.value.code == expected_code
     output = read_error_output("backup", archive.path, tmp_path / "backup", "--timeout", 2)
     assert "version 1 is archived, and the archive is unavailable" in " ".join(output.split())
+    output = read_error_output("evaluate", archive.path, "--version", 5, "--timeout", 2)
+    assert "version 5 is archived" in " ".join(output.split())
 
     for server in archive.servers:
         server.start()

@@ -133,6 +133,19 @@ def test_object_is_created_once_and_never_overwritten(tmp_path, servers):
         assert server.list_socket_hosts() <= {"127.0.0.1", "::1"}
 
 
+def test_single_remaining_destination_is_only_readable(tmp_path, servers):
+    store_blob(open_buckets(tmp_path, servers))
+    write_archive_config(tmp_path, [servers[1].describe_destination()])
+    config = SimpleNamespace(federation_id="federation")
+    loader = BucketLoader(SimpleNamespace(path=tmp_path, config=config))
+
+    buckets = asyncio.run(loader.load_buckets(is_read_only=True))
+
+    assert asyncio.run(buckets.read_blob("job", BLOB)) == DATA
+    with pytest.raises(ConfigurationError, match="expected at least 2"):
+        asyncio.run(loader.load_buckets())
+
+
 def test_federations_and_jobs_in_one_bucket_have_separate_objects(tmp_path, servers):
     store_blob(buckets := open_buckets(tmp_path, servers))
     other_buckets = open_buckets(tmp_path, servers, "other")

@@ -22,7 +22,7 @@ from secagg.identity.server_tls import ServerCredentials
 from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
 from secagg.storage.blobs import PIECE_BYTES, BlobReader
 from secagg.storage.store import StoreDamageError
-from secagg.transport.client import CHUNK_BYTES, read_limited
+from secagg.transport.client import CHUNK_BYTES, ArchiveUnavailableError, read_limited
 from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorBody, ErrorCode, RequestError
 from secagg.transport.listeners import create_listener
 from secagg.transport.tls_server import accept_forever
@@ -54,6 +54,8 @@ async def _render_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return await handler(request)
     except RequestError as error:
         code, message = error.code, error.message
+    except ArchiveUnavailableError as error:
+        code, message = ErrorCode.ARCHIVE_UNAVAILABLE, str(error)
     except _UNAVAILABLE_ERRORS as error:
         code, message = ErrorCode.UNAVAILABLE, str(error) or type(error).__name__
     except FileNotFoundError as error:  # Pruning does not wait for the transfers of an attempt.

@@ -49,6 +49,10 @@ class ServerError(UnavailableError):
     """The node answered, but could not serve the request."""
 
 
+class ArchiveUnavailableError(ServerError):
+    """The node answered, but cannot read an archived version from any destination."""
+
+
 class LocalEndpoint(Endpoint, frozen=True):
     """A port of this node. Its certificate names the advertised host, not the listen address."""
 
@@ -345,6 +349,8 @@ async def _read_error(endpoint: Endpoint, response: aiohttp.ClientResponse) -> E
         return ServerError(f"{endpoint.name} answered with HTTP status {response.status}")
     if error.code is ErrorCode.UNAVAILABLE:
         return ServerError(f"{endpoint.name} is unavailable: {error.message}")
+    if error.code is ErrorCode.ARCHIVE_UNAVAILABLE:
+        return ArchiveUnavailableError(f"{endpoint.name}: {error.message}")
     return RequestError(error.code, error.message, error.signed_revocation)
 
 

@@ -17,6 +17,7 @@ class ErrorCode(StrEnum):
     BUSY = "busy"
     NO_SPACE = "no_space"
     UNAVAILABLE = "unavailable"
+    ARCHIVE_UNAVAILABLE = "archive_unavailable"
 
 
 HTTP_STATUS_BY_CODE = {
@@ -28,6 +29,7 @@ HTTP_STATUS_BY_CODE = {
     ErrorCode.TOO_LARGE: 413,
     ErrorCode.BUSY: 429,
     ErrorCode.UNAVAILABLE: 503,
+    ErrorCode.ARCHIVE_UNAVAILABLE: 503,
     ErrorCode.NO_SPACE: 507,
 }
 

@@ -120,7 +120,7 @@ async def recall_blobs(
     for blob in map_blob_versions(manifests):
         if read_intact_blob(store, blob) is None:
             try:
-                buckets = await loader.load_buckets()
+                buckets = await loader.load_buckets(is_read_only=True)
                 store.write_known_blob(blob, await buckets.read_blob(job, blob))
             except LostBlobError as error:
                 failure = failure or str(error)

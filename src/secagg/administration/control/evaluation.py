@@ -11,8 +11,10 @@ from secagg.administration.queries.tasks import TaskResult
 from secagg.errors import ConfigurationError
 from secagg.model_files import load_model
 from secagg.model_parts import read_frozen_names, split_model
+from secagg.protocol.archive import is_version_archived
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import TrainerConfig, verify_policy
+from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.tasks.records import TaskStatus
 from secagg.protocol.tasks.request import (
     EVALUATION_NAME,
@@ -21,7 +23,7 @@ from secagg.protocol.tasks.request import (
     create_file_ref,
 )
 from secagg.protocol.vector.model import Model
-from secagg.protocol.wire import BlobRef, BytesLike
+from secagg.protocol.wire import BlobRef, BytesLike, decode
 
 _MAX_LISTED_CHANGE_COUNT = 5
 _MAX_LABEL_LENGTH = 200
@@ -55,6 +57,10 @@ async def run_evaluation(
     if model_count == 0:
         selections = [str(head.version)]
     models = [await _resolve_version(client, selection) for selection in selections]
+    for model in models:
+        if model.version and (model.job or model.version < head.version):
+            job_client = client.select_job(model.job or client.job)
+            await _verify_archived_model(job_client, model.version, model.model)
     files: dict[BlobRef, BytesLike] = {}
     if paths:
         trained = await client.load_part(head.version, "model", head.model)
@@ -76,6 +82,14 @@ async def _resolve_version(client: ClusterClient, selection: str) -> TaskModel:
     job = None if job == client.job else job
     manifest = await (client if job is None else client.select_job(job)).get_manifest(version)
     return TaskModel(selection, manifest.version, manifest.model, manifest.frozen, job)
+
+
+async def _verify_archived_model(client: ClusterClient, version: int, blob: BlobRef) -> None:
+    """Raise if `version` is archived and unreadable. Sites would only report a timeout."""
+    storage = await client.get_document("/v1/storage", lambda data: decode(data, StorageStatus))
+    archive = storage.repair.archive
+    if archive is not None and is_version_archived(archive.archived_groups, version):
+        await client.download_blob(version, "model", blob, None)
 
 
 async def _load_candidate(

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 from secagg.concurrency import wait_for_event
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint
+from secagg.transport.client import ArchiveUnavailableError
 from secagg.transport.errors import ErrorCode, RequestError
 
 HEDGE_DELAY_SECONDS = 0.3
@@ -117,6 +118,11 @@ def combine_errors(errors: Sequence[SecaggError]) -> SecaggError:
         return MissingFileError(
             "no replica that answers has the requested files; start the other replicas, or see "
             f"the warnings of `secagg status`:{causes}"
+        )
+    if any(isinstance(error, ArchiveUnavailableError) for error in errors):
+        return UnavailableError(
+            "no replica that answers can read the archive; check its destinations with "
+            f"`secagg archive status`:{causes}"
         )
     return UnavailableError(
         "no replica could answer; check that a majority of the replicas is running "

@@ -19,6 +19,7 @@ from secagg.storage.archive.buckets import LostBlobError
 from secagg.storage.archive.destination import STALL_SECONDS
 from secagg.storage.blobs import BlobReader, BlobStore
 from secagg.storage.history import is_snapshot, rebuild_model
+from secagg.transport.client import ArchiveUnavailableError
 from secagg.transport.errors import ErrorCode, RequestError
 
 _PATH = "/v1/archive/blobs"
@@ -68,7 +69,7 @@ class ArchiveReader:
         if (data := await asyncio.to_thread(self._read_file, blob)) is not None:
             return data
         try:
-            buckets = await services.process.bucket_loader.load_buckets()
+            buckets = await services.process.bucket_loader.load_buckets(is_read_only=True)
         except ConfigurationError as error:
             raise UnavailableError(str(error)) from None
         bad_blobs: set[BlobRef] = set()
@@ -167,7 +168,7 @@ class ArchiveReader:
                 raise RequestError(ErrorCode.NOT_FOUND, f"{description}, but {error}") from None
             except UnavailableError as error:
                 message = f"{description}, and the archive is unavailable: {error}"
-                raise UnavailableError(message) from None
+                raise ArchiveUnavailableError(message) from None
         return reader
 
     def _open_file(self, blob: BlobRef) -> BlobReader | None:

@@ -112,16 +112,19 @@ class BucketLoader:
     def has_config(self) -> bool:
         return get_config_path(self._node).exists()
 
-    async def load_buckets(self) -> Buckets:
-        """Return the same object while the file is unchanged, or raise `ConfigurationError`."""
-        buckets = await asyncio.to_thread(self._open_buckets)
+    async def load_buckets(self, *, is_read_only: bool = False) -> Buckets:
+        """Return the same object while the file is unchanged, or raise `ConfigurationError`.
+
+        With `is_read_only`, it may have one destination, so the caller must only use `read_blob`.
+        """
+        buckets = await asyncio.to_thread(self._open_buckets, is_read_only)
         if self._buckets is None or self._buckets.config != buckets.config:
             self._buckets = buckets
         return self._buckets
 
-    def _open_buckets(self) -> Buckets:
+    def _open_buckets(self, is_read_only: bool) -> Buckets:
         node = self._node
-        config = read_archive_config(get_config_path(node))
+        config = read_archive_config(get_config_path(node), is_read_only=is_read_only)
         if self._buckets is not None and self._buckets.config == config:
             return self._buckets
         federation_id = node.config.federation_id

@@ -60,7 +60,8 @@ def get_config_path(node: NodeDirectory) -> Path:
     return node.path / "archive.json"
 
 
-def read_archive_config(path: Path) -> ArchiveConfig:
+def read_archive_config(path: Path, *, is_read_only: bool = False) -> ArchiveConfig:
+    """One destination suffices with `is_read_only`, as after the removal of a lost provider."""
     try:
         if path.stat().st_mode & (stat.S_IROTH | stat.S_IWOTH):
             raise ConfigurationError(f"{path.name} is open to all users; run `chmod 600` on it")
@@ -75,7 +76,7 @@ def read_archive_config(path: Path) -> ArchiveConfig:
         if cause := _describe_invalid_address(destination):
             raise ConfigurationError(f"{path.name} is invalid: destinations[{index}].{cause}")
     count = len(config.destinations)
-    if count < MIN_DESTINATION_COUNT:
+    if count < (1 if is_read_only else MIN_DESTINATION_COUNT):
         raise ConfigurationError(
             f"{path.name} has {count} destination(s), expected at least {MIN_DESTINATION_COUNT}"
         )
