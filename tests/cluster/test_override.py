@@ -50,7 +50,7 @@ def test_wiped_majority_waits_for_the_recovery(replicas):
         replica.wipe_disk()
     for replica in replicas:
         replica.start()
-    survivor.wait_for_reason("replica-1 has no ledger; replica-2 has no ledger. Follow 'Quorum")
+    survivor.wait_for_reason("replica-1 has no ledger; replica-2 has no ledger. Follow docs/")
     assert_no_member_starts(*replicas)
     with pytest.raises(ConfigurationError, match="already running"):
         survivor.override_cluster()

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from benchmarks.cluster_control import TIMEOUT_SECONDS
 from secagg.administration.directories import FederationDirectory
 from secagg.cluster.status import SupervisorState, read_supervisor_status
 from secagg.errors import UnavailableError
@@ -43,7 +44,14 @@ async def wait_for_intact_copies(control, name):
 
 
 async def read_model(control, name, version):
-    return await read_path(control, name, f"/v1/versions/{version}/model")
+    """Like every client, repeat the request while the node is still rebuilding the model."""
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while True:
+            try:
+                return await read_path(control, name, f"/v1/versions/{version}/model")
+            except RequestError as error:
+                if error.code is not ErrorCode.BUSY:
+                    raise
 
 
 async def read_path(control, name, path, **params):

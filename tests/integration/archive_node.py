@@ -1,9 +1,11 @@
 """A replica that kills all of its processes at one step of the archive.
 
 The first core that reaches STEP while the file `kill-STEP` exists in the federation's directory
-deletes that file, and is killed.
+deletes that file, and is killed. A file `hold-STEP` keeps the leader from passing that step of the
+entry, or from starting a deletion, before the test has renamed it to `kill-STEP`.
 """
 
+import asyncio
 import contextlib
 import itertools
 import os
@@ -34,6 +36,10 @@ def install_kill_points(marker_directory):
                 path.unlink()
                 os.killpg(0, signal.SIGKILL)
 
+    async def wait_for_release(step_pattern):
+        while any(marker_directory.glob(f"hold-{step_pattern}")):
+            await asyncio.sleep(0.02)
+
     write_blob, read_blob = Destination.write_blob, Destination.read_blob
     commit_proposal, delete_blob = StateStore.commit_proposal, BlobStore.delete_blob
 
@@ -48,7 +54,9 @@ def install_kill_points(marker_directory):
 
     async def commit_and_kill(store, proposal, *arguments, **options):
         if is_archive_entry := any("/archive/" in key for key in proposal.records):
+            await wait_for_release("before_entry")
             reach_step("before_entry")
+            await wait_for_release("*")
             broadcast_state = store._broadcast_state
             store._broadcast_state = lambda *item: reach_step("entry") or broadcast_state(*item)
         await commit_proposal(store, proposal, *arguments, **options)

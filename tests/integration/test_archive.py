@@ -281,12 +281,14 @@ def test_kill_at_each_step_loses_nothing(create_archive, monkeypatch, steps):
             "the compaction has ended",
         )
     (archive.path / f"kill-{steps[0]}").touch()
+    for step in steps[1:]:
+        (archive.path / f"hold-{step}").touch()
     archive.start_archive()
 
     for step, next_step in zip(steps, (*steps[1:], None), strict=True):
         [name] = wait_until(archive.cluster.list_exited_nodes, f"a replica is killed at {step}")
         if next_step:
-            (archive.path / f"kill-{next_step}").touch()
+            (archive.path / f"hold-{next_step}").rename(archive.path / f"kill-{next_step}")
         assert not (archive.path / f"kill-{step}").exists()
         is_whole = archive.list_local_blobs(name, manifests) == set(map_blob_versions(manifests))
         assert is_whole == (step != "deletion")
