@@ -1,9 +1,11 @@
 """The loss of its node or of its file costs the slowest upload only seconds, in virtual time."""
 
+import asyncio
 import contextlib
 
 import pytest
 
+from secagg.coordinator.ingest.mirror_recovery import MirrorRecovery
 from secagg.coordinator.ingest.state import IngestState
 from secagg.protocol.rounds.collection import PhaseCollection
 from tests.deterministic import faults
@@ -77,3 +79,31 @@ def test_round_is_delayed_without_a_mirror(undisturbed_seconds, monkeypatch):
         world.wait_for_version(2, LAYOUT.round_seconds)
 
         assert world.now - started_at > undisturbed_seconds + 15
+
+
+def test_site_repeats_a_prefix_that_a_throttled_node_sends_too_slowly(monkeypatch):
+    """Such a node answers and never stalls, but needs longer than the round for one batch."""
+    sources = []
+
+    async def report_prefix(recovery, run, path, repeat_seconds):
+        return {recovery._peers.list_other_nodes()[0]: 2**20}
+
+    async def download_slowly(recovery, node, *arguments):
+        sources.append(node)
+        await asyncio.sleep(LAYOUT.round_seconds)
+        yield b""
+
+    monkeypatch.setattr(MirrorRecovery, "_collect_sizes", report_prefix)
+    monkeypatch.setattr(MirrorRecovery, "_download_prefix", download_slowly)
+    with open_world(0, LAYOUT) as world:
+        site = world.sites[0]
+        site.set_link_rate(1e6)
+        world.wait_for_version(1, LAYOUT.round_seconds)
+        assert world.run_for(LAYOUT.round_seconds, lambda: world.phase == "upload")
+        world.run_for(0.5)
+
+        faults.crash(world, world.nodes_by_site[site], 600)
+        world.wait_for_version(2, LAYOUT.round_seconds / 2)
+
+        assert sources
+        assert world.checker.survivor_sets[-1] == set(range(LAYOUT.site_count))

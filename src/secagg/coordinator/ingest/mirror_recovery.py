@@ -17,6 +17,7 @@ from secagg.coordinator.ingest.state import get_stall_seconds
 from secagg.coordinator.range_download import iterate_ranges
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError, UnavailableError
+from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import BytesLike, decode
 from secagg.storage.blobs import PIECE_BYTES
@@ -59,19 +60,30 @@ class MirrorRecovery:
         return await send_pieces(request, size, lambda start: asyncio.to_thread(read_piece, start))
 
     async def recover_upload(
-        self, run: RunView, slot: int, offset: int, repeat_seconds: float
+        self, run: RunView, slot: int, offset: int, sent_size: int, site_rate: int
     ) -> None:
-        """Extend the local file of `offset` bytes. Its site needs `repeat_seconds` to do that."""
+        """Extend the local file of `offset` bytes, whose site has sent `sent_size` bytes.
+
+        The site waits meanwhile. So a node is abandoned once its copy lags a stall timeout behind
+        what the site could have repeated at `site_rate`, in bytes a second.
+        """
         files, path = self._staging.get_run(run), f"{MIRRORS_PATH}/{run.state.digest.hex()}/{slot}"
+        repeat_seconds = get_transfer_seconds((sent_size - offset, site_rate))
         sizes = await self._collect_sizes(run, path, repeat_seconds)
-        stall_seconds = get_stall_seconds(run)
+        stall_seconds, loop = get_stall_seconds(run), asyncio.get_running_loop()
         for node, size in sorted(sizes.items(), key=lambda item: -item[1]):
             if size <= offset:
                 return
             batches = self._download_prefix(node, path, offset, size, stall_seconds)
-            with contextlib.suppress(SecaggError):
+            first_offset, first_deadline = offset, loop.time() + stall_seconds
+            with contextlib.suppress(SecaggError, TimeoutError):
                 async with contextlib.aclosing(batches):
-                    async for batch in batches:
+                    while offset < size:
+                        due_size = min(offset + PIECE_BYTES, size) - first_offset
+                        deadline = first_deadline + get_transfer_seconds((due_size, site_rate))
+                        async with asyncio.timeout_at(deadline):
+                            if (batch := await anext(batches, None)) is None:
+                                break
                         await asyncio.to_thread(files.append_bytes, slot, offset, batch)
                         offset += len(batch)
 

@@ -23,7 +23,6 @@ from secagg.coordinator.request_body import URGENT_READ_COUNT, iterate_body
 from secagg.coordinator.services import NodeServices
 from secagg.coordinator.worker.admission import Admission
 from secagg.protocol.messages import MAX_PROBE_BYTES, UploadProgress
-from secagg.protocol.rounds.pacing import get_transfer_seconds
 from secagg.protocol.rounds.view import RunView
 from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.errors import ErrorCode, RequestError
@@ -80,9 +79,8 @@ class UploadHandlers:
         rate = parse_integer(request, "rate", default=0)
         reservation = await self._ingest.reserve_upload(upload, rate, is_resumed=sent_size > 0)
         if sent_size > reservation.offset and reservation.may_use_mirror:
-            repeat_seconds = get_transfer_seconds((sent_size - reservation.offset, rate))
             await self._recovery.recover_upload(
-                run, upload.slot, reservation.offset, repeat_seconds
+                run, upload.slot, reservation.offset, sent_size, rate
             )
             reservation = await self._ingest.reserve_upload(upload, rate, is_resumed=True)
         return create_response(UploadProgress(reservation.offset, reservation.is_complete))
