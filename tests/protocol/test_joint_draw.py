@@ -239,22 +239,6 @@ def test_absent_sites_fill_a_sample_before_busy_ones():
     assert_no_overbooking(schedules)
 
 
-def test_busy_sites_are_those_whose_links_an_attempt_needs():
-    schedules = start_jobs(job_count=1)
-    schedules.run_for(100)
-    view, slower_sites = (
-        schedules.leaders["default"].view,
-        set(range(0, 120, 4)) | set(range(1, 120, 4)),
-    )
-
-    for until, samples in ((500, []), (700, [view.next_sample])):
-        busy_sites = schedules.joint_draw.list_busy_sites(schedules.now, until)
-        assert busy_sites & slower_sites == slower_sites & set(view.run.context.sample).union(
-            *samples
-        )
-    assert schedules.joint_draw.list_busy_sites(5000, 5000) == set()
-
-
 @pytest.mark.parametrize("is_bound_enforced", [True, False])
 def test_samples_of_one_period_do_not_partition_a_large_federation(monkeypatch, is_bound_enforced):
     """The totals of two partitions would differ only by the dropouts' inputs."""

@@ -49,7 +49,10 @@ class _Session(NamedTuple):
 
 
 class TaskDriver:
-    """Only `run` modifies the state machine, so that its long steps can use a thread."""
+    """Connects the `TaskLeader` of one task to the links of the workers.
+
+    Only `run` modifies that state machine, so that its long steps can use a thread.
+    """
 
     def __init__(
         self,

@@ -66,7 +66,11 @@ class _CommitError(Exception):
 
 
 class TaskService:
-    """Lasts for one term of one leader."""
+    """Accepts the operator's tasks, which are sums and evaluations, and commits their outcomes.
+
+    One object lasts for one term of one leader. `run` starts a `TaskDriver` for each open task,
+    including those of a previous leader.
+    """
 
     def __init__(
         self,

@@ -25,7 +25,6 @@ from secagg.protocol.differencing import are_samples_random_enough
 from secagg.protocol.membership import Roster
 from secagg.protocol.messages import Report
 from secagg.protocol.rounds.link_sharing import (
-    MAX_EXEMPT_LOAD,
     Contention,
     Rates,
     compute_conditional_probability,
@@ -199,17 +198,6 @@ class JointDraw:
             if name == job or demand.is_active or demand.samples
         }
         return demands if job in demands and len(demands) > 1 else {}
-
-    def list_busy_sites(self, now: float, until: float) -> set[int]:
-        """Return the sites whose links an attempt may need for a long transfer before `until`."""
-        return {
-            index
-            for demand in self._list_demands(now).values()
-            for reservation in demand.pending_samples
-            if reservation.window.starts_at < until
-            for index in reservation.sites
-            if compute_load(demand.pacing, self.get_rates(index)) > MAX_EXEMPT_LOAD
-        }
 
     def list_reduced_shares(self, job: str, now: float) -> dict[int, float]:
         demands = self._list_competing_demands(job, now)

@@ -93,7 +93,11 @@ class _Opening:
 
 
 class TaskAttempt:
-    """The caller passes each answer, names the sites that it gives up, and calls `advance`."""
+    """Collects the keys, shares and masked uploads of one attempt at a task, and unmasks their sum.
+
+    The caller passes each answer to `receive_answer`, names the sites that it no longer awaits with
+    `abandon_site`, and then calls `advance`.
+    """
 
     def __init__(
         self, context: TaskContext, descriptor: bytes, encoded_layout: bytes, now: float

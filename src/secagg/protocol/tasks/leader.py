@@ -68,7 +68,11 @@ class TaskOutcome:
 
 
 class TaskLeader:
-    """Sites are roster indexes. After each call, the caller sends the requests of the due sites."""
+    """Takes one task from its invitation to its outcome, in one or more attempts.
+
+    Sites are identified by roster index. After each call, the caller sends the result of
+    `build_requests` to each site of `take_due_sites`.
+    """
 
     def __init__(
         self,
