@@ -35,6 +35,7 @@ from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.kernel import get_backend_name
 from secagg.protocol.operations import ChangeSettings
 from secagg.simulation.audit import audit_versions
+from secagg.simulation.nodes.activity import ActivitySampler
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.simulation.nodes.process_groups import ProcessGroups
 from secagg.simulation.nodes.resource_usage import ResourceUsage, measure_groups
@@ -47,6 +48,7 @@ from secagg.simulation.workload.synthetic_updates import SyntheticSource
 from secagg.storage.blobs import BlobStore
 
 SAMPLE_SECONDS = 0.5
+ACTIVITY_SECONDS = 1.0
 POLL_SECONDS = 4.0
 """Each status costs the leader about 10 ms with 2,400 sites, so site machines read only heads."""
 PROGRESS_SECONDS = 10.0
@@ -127,6 +129,15 @@ class Machine:
                 printed_sample = sample
             await asyncio.sleep(SAMPLE_SECONDS)
 
+    async def sample_activity(self, list_group_ids, replica):
+        sampler = ActivitySampler()
+        while True:
+            with contextlib.suppress(KeyError):  # The node is killed.
+                group_ids = list_group_ids()
+                event = await asyncio.to_thread(sampler.sample_groups, group_ids, replica=replica)
+                self.history.append_event(event)
+            await asyncio.sleep(ACTIVITY_SECONDS)
+
     async def run_nodes(self):
         model = safetensors.numpy.save(SyntheticSource(self.scenario).create_initial_model())
         with LocalCluster(self.federation.path, process_groups=self.groups) as cluster:
@@ -135,6 +146,9 @@ class Machine:
                     BlobStore(cluster.nodes[name].blob_directory).write_blob(0, model)
             cluster.start_nodes(*self.options.nodes)
             tasks = [asyncio.create_task(self.sample_usage(cluster.measure_usage))]
+            for name in self.options.nodes:
+                activity = self.sample_activity(lambda n=name: [cluster.get_process_id(n)], name)
+                tasks.append(asyncio.create_task(activity))
             if self.options.kill_in_attempt:
                 tasks.append(asyncio.create_task(self.kill_during_upload(cluster)))
             if self.options.kill_in_reveal:
