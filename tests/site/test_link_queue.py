@@ -21,6 +21,7 @@ from secagg.site.observer import SiteObserver
 from secagg.site.rounds.uploads import UploadTransfer
 from secagg.site.trainers.trainer_deadline import TrainerDeadline
 from secagg.transport.client import CHUNK_BYTES
+from secagg.transport.errors import ErrorCode, RequestError
 from tests.coordinator.test_probe_schedule import VirtualTimeLoop
 from tests.site.test_link import NODE, STATUS
 
@@ -252,3 +253,34 @@ def test_link_has_spare_time_only_for_one_job_and_before_the_deadline():
         return [*flags, first.link.upload.has_spare_time]
 
     assert asyncio.run(list_flags()) == [True, False, True, False]
+
+
+class RefusedJob(Job):
+    """Its node has no space for it."""
+
+    moved_at = math.inf
+
+    async def request(self, *arguments, **options):
+        await asyncio.sleep(15)
+        raise RequestError(ErrorCode.NO_SPACE, "the staging directory has no space")
+
+    def move_to_next_node(self):
+        self.moved_at = min(self.moved_at, get_monotonic_time())
+
+
+class CommittedJob(Job):
+    """Its upload is committed after 120 s."""
+
+    async def upload(self):
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(120):
+                await super().upload()
+
+
+def test_job_without_space_changes_nodes_only_after_the_other_jobs_upload_is_committed():
+    refused_job = RefusedJob(100, 300)
+
+    _, ends = run_uploads(refused_job, CommittedJob(100, 400))
+
+    assert ends[1] == pytest.approx(100, abs=2)
+    assert 120 <= refused_job.moved_at < 140

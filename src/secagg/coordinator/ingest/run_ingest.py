@@ -241,8 +241,7 @@ class RunIngest:
         wait_seconds = _BUFFER_WAIT_HEARTBEATS * self._settings.heartbeat_seconds
         may_wait = self._pacer.has_slack(upload.size, rate, wait_seconds)
         stop_at = get_monotonic_time() + wait_seconds * may_wait
-        create_buffer = functools.partial(self._files.create_buffer, slot, upload.size, fraction)
-        while self._is_open(slot) and not await self._access_staging(create_buffer):
+        while not await self._create_buffer(upload, fraction):
             if fraction < 1 or not state.request_memory():
                 return
             self.changed.notify()
@@ -250,12 +249,20 @@ class RunIngest:
                 return
             await self._files_deleted.wait(seconds_left)
 
+    async def _create_buffer(self, upload: Upload, fraction: float) -> bool:
+        """Return False if the upload is still open, and that part of the memory is too full."""
+        async with self._services.staging.memory.allocation_slots:
+            return not self._is_open(upload.slot) or await self._access_staging(
+                functools.partial(self._files.create_buffer, upload.slot, upload.size, fraction)
+            )
+
     async def _wait_for_admission(self, slot: int, request: TransferRequest) -> None:
         """After NO_SPACE the site tries the other nodes, and returns if they refuse it too."""
         try:
             await self.queue.acquire_transfer_slot(request, self._settings.liveness_timeout_seconds)
         except RequestError:
-            if not self.queue.is_waiting_for_disk:
+            # While another upload waits for the disk, this one may lack only bandwidth.
+            if not self.queue.is_waiting_for_disk or self.state.has_space(slot, request.rate):
                 raise
             if self._is_open(slot):
                 self._schedule_deletion(self.state.evict_prefixes(slot, request.rate))

@@ -42,6 +42,9 @@ from secagg.protocol.rounds.view import RunView
 
 _DISK_FRACTION = 0.7
 """Of the space that is free or staged. The rest is for blobs and the store."""
+_NARROW_DISK_FRACTION = 0.85
+"""The same for a narrow upload, for which its round waits. Faster uploads of an earlier job would
+otherwise delay it, although their files are deleted long before it has filled its own."""
 _GUARANTEED_DISK_FRACTION = 0.1
 """Of that space, divided among the open runs. Another job's slow uploads can hold the whole budget
 for longer than a short round lasts."""
@@ -176,10 +179,14 @@ class IngestState:
         upload = self.get_upload(slot)
         upload.link.add_lower_bound(rate, now)
         if upload.stage is Stage.IDLE:
-            if self._predict_spare_size(upload, rate) < 0:
+            if not self.has_space(slot, rate):
                 return False
             self._set_stage(upload, Stage.RESERVED, now)
         return True
+
+    def has_space(self, slot: int, rate: int) -> bool:
+        """Whether `reserve_upload` would admit the idle upload."""
+        return self._predict_spare_size(self.get_upload(slot), rate) >= 0
 
     def select_memory_fraction(self, slot: int, rate: int, now: float) -> float:
         """Return the part of the upload memory within which the upload gets a buffer.
@@ -231,7 +238,10 @@ class IngestState:
         missing_size = upload.size - upload.staged_size
         seconds = get_transfer_seconds((missing_size, rate)) if rate else math.inf
         seconds += self._checkpoint_seconds
-        return self._predict_budget(seconds) - self._predict_disk_usage(seconds) - missing_size
+        is_narrow = self.run.upload_format.is_narrow(upload.slot)
+        fraction = _NARROW_DISK_FRACTION / _DISK_FRACTION if is_narrow else 1.0
+        budget = self._predict_budget(seconds, fraction)
+        return budget - self._predict_disk_usage(seconds) - missing_size
 
     def _predict_budget(self, seconds: float, fraction: float = 1.0) -> float:
         """Return what the other runs leave of `fraction` of the budget after `seconds`."""
@@ -239,7 +249,7 @@ class IngestState:
         other_size = sum(state._predict_disk_usage(seconds) for state in others)
         return max(
             fraction * _DISK_FRACTION * self._disk_size - other_size,
-            fraction * _GUARANTEED_DISK_FRACTION * self._disk_size / (1 + len(others)),
+            min(fraction, 1.0) * _GUARANTEED_DISK_FRACTION * self._disk_size / (1 + len(others)),
         )
 
     def _predict_disk_usage(self, seconds: float) -> float:

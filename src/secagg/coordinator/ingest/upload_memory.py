@@ -10,6 +10,7 @@ assigns and frees buffers. A writer that is preempted between its check of the t
 can damage the buffer's next upload. That is detected like any corruption, by the upload's digest.
 """
 
+import asyncio
 import contextlib
 import ctypes
 import math
@@ -33,6 +34,8 @@ _MAX_CAPACITY = 4 * 2**30
 _MEMORY_FRACTION = 1 / 8
 _MAX_CAPACITY_FACTOR = 8 / 3
 """Several jobs together get at most a third of the memory."""
+_MAX_ALLOCATION_COUNT = 2
+"""At once. A cold start allocates gigabytes, which on 32 threads starved the node's heartbeats."""
 _MAP_FIXED = 0x10
 _INTEGER = struct.Struct("<Q")
 _KEY = struct.Struct("<3Q")
@@ -159,6 +162,8 @@ class UploadMemory:
         self._descriptor = descriptor
         self._lock = threading.Lock()
         self._capacity_factor = 1.0
+        self.allocation_slots = asyncio.Semaphore(_MAX_ALLOCATION_COUNT)
+        """An event loop holds one while a thread runs `assign_buffer` for it."""
 
     def scale_capacity(self, round_sizes: Collection[int]) -> None:
         """`round_sizes` has each job's bytes of uploads. The file's capacity is for the largest."""

@@ -116,6 +116,8 @@ class DirectionState:
         """The job whose transfer uses `estimator`."""
         self.byte_count = 0
         """Of all transfers. A probe during which it grows did not have the whole link."""
+        self.admitted_upload_count = 0
+        """Of the uploads that the current node has admitted, and that are not yet committed."""
 
 
 class LinkState:
@@ -225,6 +227,19 @@ class Direction:
         seconds_left = self._transfer.get_deadline() - get_monotonic_time()
         buffer_seconds = get_transfer_seconds((_BUFFERED_BYTES, self.rate))
         return seconds_left > _SPARE_TIMEOUT_COUNT * timeout_seconds + buffer_seconds
+
+    @property
+    def has_admitted_upload(self) -> bool:
+        """Whether a change of nodes would discard bytes that any job has sent."""
+        return self._state.admitted_upload_count > 0
+
+    @contextlib.contextmanager
+    def record_admission(self) -> Iterator[None]:
+        self._state.admitted_upload_count += 1
+        try:
+            yield
+        finally:
+            self._state.admitted_upload_count -= 1
 
     async def wait_for_turn(self, size: int, *, is_background: bool = False) -> None:
         transfer = self._background if is_background else self._transfer

@@ -93,19 +93,26 @@ class UploadTransfer:
                 rejection_count += error.code is ErrorCode.BAD_REQUEST
                 if rejection_count > _MAX_REJECTION_COUNT:
                     raise
-                if error.code in (ErrorCode.BAD_REQUEST, ErrorCode.NO_SPACE):
+                # Another job's upload would restart on the next node, and its commit frees space.
+                if error.code is ErrorCode.BAD_REQUEST or (
+                    error.code is ErrorCode.NO_SPACE and not self._uplink.has_admitted_upload
+                ):
                     self._connection.move_to_next_node()
                 delay_seconds = min(self._connection.heartbeat_seconds, 0.5)
                 await asyncio.sleep(delay_seconds * random.uniform(0.2, 1.0))
 
     async def _keep_upload(self, endpoint: Endpoint) -> NoReturn:
         """Send what the node lacks, and repeat that if it loses the upload."""
-        while True:
-            await self._uplink.wait_for_turn(self.bytes_left)
-            with contextlib.suppress(PreemptedError):
-                if (progress := await self._get_progress(endpoint)) is not None:
-                    await self._complete_upload(endpoint, progress)
-                await asyncio.sleep(_POLL_HEARTBEATS * self._connection.heartbeat_seconds)
+        await self._uplink.wait_for_turn(self.bytes_left)
+        progress = await self._get_progress(endpoint)
+        with self._uplink.record_admission():
+            while True:
+                with contextlib.suppress(PreemptedError):
+                    if progress is not None:
+                        await self._complete_upload(endpoint, progress)
+                    await asyncio.sleep(_POLL_HEARTBEATS * self._connection.heartbeat_seconds)
+                await self._uplink.wait_for_turn(self.bytes_left)
+                progress = await self._get_progress(endpoint)
 
     async def _get_progress(self, endpoint: Endpoint) -> UploadProgress | None:
         """Return None if the node refuses an upload that may be committed already."""
