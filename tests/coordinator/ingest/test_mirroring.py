@@ -35,6 +35,7 @@ class Node:
         self.name, self.files, self.state = path.name, StagedRun(path), create_state()
         self.state.run.state = SimpleNamespace(digest=RUN)
         self.other_nodes, self.received_size, self.is_reachable = [], 0, True
+        self.request_count = 0
         self.changed = Notifier()
         self.distances = Distances()
         services = SimpleNamespace(
@@ -56,6 +57,7 @@ class Node:
             await asyncio.Future()
         batch, data = await read_batch(create_stream(body))
         node.received_size += len(data)
+        node.request_count += 1
         return encode(await node.mirroring.receive_batch(batch.ranges, data))
 
     def stage_prefixes(self, prefixes):
@@ -92,6 +94,26 @@ def test_copies_are_exact_although_a_target_hangs_and_a_file_shrinks(tmp_path, r
         await wait_until(lambda: receiver.read_files() == prefixes)
         assert receiver.received_size == sum(map(len, prefixes.values())) - 5_000_000
         task.cancel()
+
+    asyncio.run(check())
+
+
+def test_target_without_space_gets_one_empty_request_until_it_has_space(tmp_path):
+    async def check():
+        prefixes = {slot: bytes([slot]) * 100_000 for slot in range(20)}
+        sender, receiver = Node(tmp_path / "a"), Node(tmp_path / "b")
+        sender.distances.set_round_trip_seconds(receiver.name, 0.08)
+        sender.stage_prefixes(prefixes)
+        receiver.state.has_mirror_space = lambda byte_count: False
+        await sender.mirroring._update_mirrors(receiver)
+        assert receiver.request_count == len(prefixes)
+
+        await sender.mirroring._update_mirrors(receiver)
+
+        assert (receiver.request_count, receiver.received_size) == (len(prefixes) + 1, 0)
+        del receiver.state.has_mirror_space
+        await sender.mirroring._update_mirrors(receiver)
+        assert receiver.read_files() == prefixes
 
     asyncio.run(check())
 

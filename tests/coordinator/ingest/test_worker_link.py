@@ -5,16 +5,19 @@ import contextlib
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import pytest
 from aiohttp import web
 
 from secagg.coordinator.health_reporter import HealthReporter
 from secagg.coordinator.ingest.client import IngestClient
+from secagg.coordinator.ingest.messages import ModelDownload, ReserveDownload
 from secagg.coordinator.ingest.owner import IngestOwner
 from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.identity.tls import create_client_context
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.settings import Settings
 from secagg.transport.client import HttpClient
+from secagg.transport.errors import RequestError
 from tests.support.federations import create_small_federation
 from tests.support.polling import wait_until
 from tests.support.tls_servers import serve_tls
@@ -94,3 +97,34 @@ def test_worker_without_a_core_serves_downloads():
         return transfer.offset
 
     assert asyncio.run(download()) == SIZE
+
+
+@pytest.mark.parametrize(
+    ("rate", "is_sampled", "is_link_full", "has_waiting_upload", "expected_outcome"),
+    [
+        pytest.param(FAST_RATE, False, True, True, "busy", id="fast_prefetch"),
+        pytest.param(250_000, False, True, True, "started", id="slow_prefetch"),
+        pytest.param(0, False, True, True, "started", id="unmeasured_prefetch"),
+        pytest.param(FAST_RATE, True, True, True, "started", id="sampled_site"),
+        pytest.param(FAST_RATE, False, False, True, "started", id="link_with_capacity"),
+        pytest.param(FAST_RATE, False, True, False, "started", id="no_waiting_upload"),
+    ],
+)
+def test_only_a_fast_prefetch_yields_to_uploads_that_wait_on_a_full_link(
+    monkeypatch, rate, is_sampled, is_link_full, has_waiting_upload, expected_outcome
+):
+    monkeypatch.setattr(Settings, "liveness_timeout_seconds", 0.01)
+
+    async def reserve_download():
+        owner = IngestOwner(create_services())
+        queue = Mock(is_waiting_for_bandwidth=has_waiting_upload, is_waiting_for_disk=False)
+        owner._ingests[b"run"] = SimpleNamespace(queue=queue)
+        owner._pause_prefetches(is_link_full=is_link_full)
+        model = ModelDownload(site_index=0, size=SIZE, bytes_left=SIZE, is_sampled=is_sampled)
+        try:
+            await owner._reserve_download("key", ReserveDownload(0, SIZE, rate, model=model))
+        except RequestError as error:
+            return error.code
+        return "started"
+
+    assert asyncio.run(reserve_download()) == expected_outcome

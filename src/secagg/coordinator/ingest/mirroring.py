@@ -63,6 +63,7 @@ class Mirroring:
         self._files = services.staging.get_run(state.run)
         self._target: NodeAddress | None = None
         self._failed_targets: set[str] = set()
+        self._has_failed = False
         self._expected_end = state.run.attempt.upload_deadline
 
     async def run(self) -> NoReturn:
@@ -82,10 +83,15 @@ class Mirroring:
 
     async def _update_mirrors(self, target: NodeAddress) -> None:
         try:
+            if self._has_failed:  # One empty request shows whether all streams would fail again.
+                probes = [item._replace(stop=item.start) for item in self._plan_ranges()[:1]]
+                await self._send_ranges(target, probes)
+                self._has_failed = False
             queries = [item for item in self._plan_ranges() if item.start == item.stop]
             await self._send_ranges(target, queries)
             await self._send_ranges(target, self._plan_ranges())
         except (SecaggError, OSError) as error:
+            self._has_failed = True
             level = logging.DEBUG if target.name in self._failed_targets else logging.WARNING
             self._failed_targets.add(target.name)
             logger.log(level, "cannot mirror uploads to %s: %s", target.name, error)

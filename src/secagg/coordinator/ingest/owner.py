@@ -24,7 +24,7 @@ from secagg.coordinator.ingest import messages
 from secagg.coordinator.ingest.bandwidth import ADJUSTMENT_SECONDS, SAMPLE_SECONDS, BandwidthBudget
 from secagg.coordinator.ingest.corruption import CorruptionHistory
 from secagg.coordinator.ingest.cpu_meter import CpuMeter, get_available_fraction
-from secagg.coordinator.ingest.download_pacer import DownloadPacer
+from secagg.coordinator.ingest.download_pacer import DownloadPacer, is_fast_prefetch
 from secagg.coordinator.ingest.messages import Reply, UploadId
 from secagg.coordinator.ingest.mirroring import read_batch
 from secagg.coordinator.ingest.run_ingest import RunIngest
@@ -40,6 +40,8 @@ logger = logging.getLogger(__name__)
 
 _RETAINED_ROUND_COUNT = 2
 """The upload memory returns its pages after this many `round_seconds` without an upload phase."""
+_PREFETCH_PAUSE_SECONDS = 15.0
+"""After uploads last waited on a full link. A pause relieves the link, so it must outlast that."""
 
 
 def _get_upload_run(services: NodeServices) -> RunView | None:
@@ -63,6 +65,8 @@ class IngestOwner:
         """By job."""
         self._paced_downloads: dict[Hashable, asyncio.Event] = {}
         """The event is set when the pacer lets the download start."""
+        self._prefetches_paused_until = -math.inf
+        """In monotonic time."""
         self._transfers_changed = Notifier()
         self._corruptions = CorruptionHistory()
         self._link_numbers = itertools.count()
@@ -201,7 +205,16 @@ class IngestOwner:
                     is_link_full=is_link_full,
                     required_rate=self._links.workload.node_rate,
                 )
+            self._pause_prefetches(is_link_full=is_link_full)
             self._download_queue.start_transfers()
+
+    def _pause_prefetches(self, *, is_link_full: bool) -> None:
+        """Both directions may share a limit, and a queue in either delays the other's ACKs."""
+        queues = (ingest.queue for ingest in self._ingests.values())
+        if is_link_full and any(
+            queue.is_waiting_for_bandwidth or queue.is_waiting_for_disk for queue in queues
+        ):
+            self._prefetches_paused_until = get_monotonic_time() + _PREFETCH_PAUSE_SECONDS
 
     async def _wait_for_ingest(self, run: bytes) -> RunIngest:
         """The sender's view may be ahead of this process's."""
@@ -273,6 +286,14 @@ class IngestOwner:
     async def _reserve_download(self, key: Hashable, call: messages.ReserveDownload) -> None:
         state = self._services.get_job(call.job).follower.get_loaded_state()
         settings, requested_at = state.current_settings, get_monotonic_time()
+        pause_seconds = self._prefetches_paused_until - requested_at
+        if (
+            pause_seconds > 0
+            and call.model is not None
+            and is_fast_prefetch(call.model, call.rate, settings.upload_window_seconds)
+        ):
+            await asyncio.sleep(min(pause_seconds, settings.liveness_timeout_seconds))
+            raise RequestError(ErrorCode.BUSY, "uploads of an open attempt are ahead; try again")
         await self._wait_for_pacer(key, call, settings.liveness_timeout_seconds)
         age_seconds = self._links.clock.get_time() - state.attempt.opened_at if state.attempt else 0
         request = TransferRequest(
