@@ -67,3 +67,52 @@ nine sites at 20 Mbps past the mark, but not past the last upload.
 
 So the round is within 4% of its limit, and only fewer bits on those links can shorten it much (`round-floor.md`). The 11 s above the limit in version 2 are about 4 s until the last report,
 0.7 s for the two sums, 4 s in the upload, and 2.2 s for the publication.
+
+## What the table led to
+
+The two later runs ended after the second version's downloads, at loads of 75 to 105 on the other processors.
+
+| Change | Evidence | Gain by itself |
+| --- | --- | --- |
+| A narrow upload is read eight times as often once it has its slice limit | The last 55 uploads ended in three groups, 1.5 s apart. Their bodies stall before the end, so the last bytes waited for the next batch of reads. | A narrow upload's ending: median 2.1 to 1.5 s, slowest 1% 3.2 to 1.9 s. The groups are gone. One reset moves the round by as much, so single runs show no gain in it. |
+| The pacer follows the newest state while the core loads its view | In two runs, one replica started dozens of downloads early, those with much slack included. It was not the leader, and not its preferred peer, so it had to fetch the model first. | The peak of version 2 was 3.2 and 3.9 Gbps before, and 2.6 after. **The cause is inferred:** the run after the change logged no outdated view, so it may just have been lucky. |
+| The first download budget covers the paced rate | A replay of the recorded requests through the pacer and the budget | With two workers and busy cores, the replay's peak fell from 2.98 to 2.54 Gbps. Without the previous row, the real peak rose to 3.9, because the small budget had held back the unpaced downloads. |
+
+| Tried or guessed | Result |
+| --- | --- |
+| The 20 Mbps links reach their latest start together (`download-pacing.md`) | Wrong: nearly all had started after 18 s, and their latest start is at 24 s. |
+| The refusals after 15 s, or socket buffers that inflate the measured rates, cause the burst | Neither changed the replay's peak by more than 0.04 Gbps. |
+| The pacer starts nothing while the budget's queue is not empty | 2.98 to 2.82 Gbps in the replay, but with one worker some deltas ended 4 to 10 s later. Not kept. |
+| More unmasking threads, because up to four of the twelve decode, and the profile showed masks on only seven cores | With 150 sites and 42 dropouts, alternating, the step `decode` took 0.73 to 0.75 s with 12 threads, 0.77 to 0.91 with 14, and 0.71 to 0.89 with 16. Not kept. |
+
+## What stands in the way
+
+**The round:** the slowest links, as above.
+
+**CPU time** is twice its limit, and no item is large. `perf` attributed the 313 core-seconds of 440 s around the cold round as follows.
+
+| Item | Core-seconds |
+| --- | --- |
+| Python and libc, for requests, heartbeats, chunks and the leader's planning | 122 |
+| Zeroing new pages, about two thirds of it once, for the upload memory | 46 |
+| Other kernel time, mostly sockets and files | 42 |
+| TLS, of which AES-GCM is 9 | 31 |
+| Copies | 26 |
+| Wake-ups | 25 |
+| Masks 7, additions 4, hashes 4, etcd's own code 7 | 22 |
+
+In version 2, the quietest 50 s cost 0.22 cores, which is 85 core-seconds a round. Sites made about 13,000 HTTP requests, 3,900 of them to keep a connection open and 2,300 refused by pacing.
+I estimate each remaining candidate at 1 to 5 core-seconds, which is below the spread between runs: fewer of those requests, heartbeats answered without aiohttp, and more memory for uploads. None was built.
+Versions 2 and 3 cost more than version 4 mostly because they send 20 to 26 GB more, to sites that have never trained.
+
+**The download peak of version 2:** about 415 fast sites that have never trained need 12.6 GB within 48 s. With the slow links and the restarted sites, which state no rate and so start at once, the mean
+over the first 45 s is 2.3 to 2.6 Gbps. Only a longer wait lowers that, and a site with an unknown, long trainer could then lose its first round.
+
+The same arithmetic applies without a prefetch: 405 whole models within 48 s are 5.4 Gbps. So the limit of 3 Gbps that `test_whole_models_without_a_prefetch_delay_no_report` once had contradicts the
+bound on the wait, and counting every site matters more. The case needs a round that ends before the prefetch's window of 132 to 330 s has passed. A window that follows the leader's estimate of the
+uploads' end would avoid it in short rounds; that needs a new field in the status, and was not built.
+
+**The publication:** from the last upload, the last checkpoint takes about 0.2 s, the confirmation 0.2, the first reveal with the pairwise seeds 0.3, masks and decoding 1.25, and the commit 0.1 to 0.3.
+Five sixths of the masks are those of the 30 sites that vanished during their upload. Removing them earlier needs a change of the protocol.
+
+**Bytes from sites** are the plan's 50 to 63 MB for each upload, plus the halves that vanished sites sent, repeats and probes. They stay within 3% of the target of 38 GB, on either side.
