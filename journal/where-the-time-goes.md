@@ -75,12 +75,13 @@ The two later runs ended after the second version's downloads, at loads of 75 to
 | Change | Evidence | Gain by itself |
 | --- | --- | --- |
 | A narrow upload is read eight times as often once it has its slice limit | The last 55 uploads ended in three groups, 1.5 s apart. Their bodies stall before the end, so the last bytes waited for the next batch of reads. | A narrow upload's ending: median 2.1 to 1.5 s, slowest 1% 3.2 to 1.9 s. The groups are gone. One reset moves the round by as much, so single runs show no gain in it. |
-| The pacer follows the newest state while the core loads its view | In two runs, one replica started dozens of downloads early, those with much slack included. It was not the leader, and not its preferred peer, so it had to fetch the model first. | The peak of version 2 was 3.2 and 3.9 Gbps before, and 2.6 after. **The cause is inferred:** the run after the change logged no outdated view, so it may just have been lucky. |
+| The pacer follows the newest state while the core loads its view | In two runs, one replica started dozens of downloads early, those with much slack included. It was a follower, which may have to fetch the new model first. | The peak of version 2 was 3.2 and 3.9 Gbps before, and 2.6 after. **The cause is inferred:** the run after the change logged no outdated view, so it may just have been lucky. |
 | The first download budget covers the paced rate | A replay of the recorded requests through the pacer and the budget | With two workers and busy cores, the replay's peak fell from 2.98 to 2.54 Gbps. Without the previous row, the real peak rose to 3.9, because the small budget had held back the unpaced downloads. |
+| Few threads allocate upload memory at once | In a cold round, one slow site waited 5.1 s to resume its upload, and was last by 2.7 s. In the next cold round, stack dumps showed up to 29 of a core's 32 threads allocating, for 3 s. | The runs on separate machines led to the same change. Not timed here. |
 
 | Tried or guessed | Result |
 | --- | --- |
-| The 20 Mbps links reach their latest start together (`download-pacing.md`) | Wrong: nearly all had started after 18 s, and their latest start is at 24 s. |
+| The 20 Mbps links reach their latest start together (`download-pacing.md`) | Wrong: nearly all had started within 18 s, and their latest start is at 24 s. |
 | The refusals after 15 s, or socket buffers that inflate the measured rates, cause the burst | Neither changed the replay's peak by more than 0.04 Gbps. |
 | The pacer starts nothing while the budget's queue is not empty | 2.98 to 2.82 Gbps in the replay, but with one worker some deltas ended 4 to 10 s later. Not kept. |
 | More unmasking threads, because up to four of the twelve decode, and the profile showed masks on only seven cores | With 150 sites and 42 dropouts, alternating, the step `decode` took 0.73 to 0.75 s with 12 threads, 0.77 to 0.91 with 14, and 0.71 to 0.89 with 16. Not kept. |
@@ -115,4 +116,4 @@ uploads' end would avoid it in short rounds; that needs a new field in the statu
 **The publication:** from the last upload, the last checkpoint takes about 0.2 s, the confirmation 0.2, the first reveal with the pairwise seeds 0.3, masks and decoding 1.25, and the commit 0.1 to 0.3.
 Five sixths of the masks are those of the 30 sites that vanished during their upload. Removing them earlier needs a change of the protocol.
 
-**Bytes from sites** are the plan's 50 to 63 MB for each upload, plus the halves that vanished sites sent, repeats and probes. They stay within 3% of the target of 38 GB, on either side.
+**Bytes from sites** are the plan's 50 to 65 MB for each upload, plus the halves that vanished sites sent, repeats and probes. They stay within 3% of the target of 38 GB, on either side.
