@@ -306,6 +306,11 @@ def check_archive(history):
         ]
         if group and 2 * len(holders) > len(disks):
             yield f"{len(holders)} disks still hold the model of group {group} of {job}"
+    for job, group_count in Counter(job for job, _ in archived).items():
+        for name, keys in buckets.items():  # Each version but 0 has a delta.
+            count = sum(key.startswith(f"{job}/") for key in keys)
+            if count < group_count * ARCHIVE_GROUP_SIZE - 1:
+                yield f"bucket {name} has {count} objects for {group_count} groups of {job}"
     if not archived or len(buckets) < 2:
         yield "the record has no archived version"
 
