@@ -512,6 +512,53 @@ Both ran on 1eb7a050, before the last fixes of revocations, accepts and early pl
   `salvage_job_states` fell back to an earlier entry across the gap, and the description examined only the job of the entry after it. Each case ran once, on one replica.
   A gap is now examined for every job whose newest entry can lie in it. `test_job_entry_loss.py` destroys random entries of random three-job histories, and both cases were repeated on real processes.
 
+## Runs 22 to 28: jobs, tasks, tags, privacy and the archive
+
+The checker's author wrote none of these features, but read the source. [The README](../benchmarks/promise_check/README.md) lists each promise with its check.
+Every run has three jobs on 15 sites, an operator who moves tags and requests tasks, and two MinIO buckets. Each job gets all checks of P1 to P7 separately.
+
+| Promise | How it is observed | Alternative, and why not |
+| --- | --- | --- |
+| Jobs are isolated | Each has its own updates, configuration, tag and sites. The buggy site must count in the jobs in which it has no bug, and the private job stalls when its budget ends. | |
+| Momentum | The average is derived twice, by `Client.load_average` and by the manual's formula | With `load_average` alone, an error that the publisher shares would cancel |
+| Noise | The version less its survivors' clipped updates must have the promised variance, Gaussian kurtosis, and no correlation with the previous noise. Its component along each site's update must be 0. | The variance alone misses a miscounted site. The multiplier is 0.1, so that one site is 8 standard deviations. |
+| Budgets | Uploads of rounds and tasks are counted in the sites' audit logs, and converted to epsilon by the checker | `privacy report` is what is checked |
+| Exact sums | Values follow from the site and the request. They include sums beyond 64 bits, floats from 1e-40 to 1e40, and one bit for each site. | |
+| Tags | One writer moves each tag forward only, so an older state shows as a decrease | |
+| The ledger | Each confirmed change is in `audit` once. All replicas are killed and the leader's disk is erased. The entry files are hashed at the end. | |
+
+Commands are forked from a process that has imported them. Each import cost 0.8 core-seconds, and 14 clients would have saturated the cores.
+Each replica and site has its own session: in a shared one, Linux's autogroups starved the replicas, and the first attempts of all three jobs aborted.
+
+**The checks can fail.** 135 injections change the records, at least one for each check. They do not test the recorder's arithmetic, so one run used a copy of the product with four bugs:
+
+| Bug in the copy | Reported by |
+| --- | --- |
+| The noise ignores the colluding sites | `check_noise`, `check_private_sums` |
+| An upload costs 0.8 of its budget | `check_privacy_budget` |
+| The momentum is 0.1% too large, both when publishing and in `load_average` | `check_average` |
+| Integer sums pass through float64 | `check_sums` |
+
+These runs preceded the last changes of the source. Other work kept the load average of the 32 cores at 30 to 130.
+
+| Run | Commit; schedule | First result |
+| --- | --- | --- |
+| 22 | 8192fe8d; `fixed`, with the earlier checker of one job | 16 of 16 checks passed, in 65 versions and 9 faults |
+| 23 | 8192fe8d to 89ea8360; `fixed` | Two checks failed through errors of the harness: it expected tasks in the order of their ends, and its files were moved during a site's restart |
+| 24 | 90c1ccdc; `minority` with a delay | Every task was refused, correctly, because exact tasks had begun to need `--exact`. Two checks were wrong: a rebuild's entry is not permanent, and a site that does not name a job may fill its sample. |
+| 25 | 54f4ab8e; `fixed`, with private sums | The checker did not read `task-audit.jsonl`, and so expected budget that was spent. With that file the same record passes. |
+| 26 | 1de8df16; `overlapping` | **Failed: a replica never rejoined.** See [HANG-100](bug-hang-100-corrupt-revocation-list.md). |
+| 27 | 90193d05; the same seed, after that fix | Every check passed, in 34 faults and 103 versions. One injection was missed, so `check_archive` now counts each bucket's objects. |
+| 28 | f9961dec; `minority` with a delay | One check failed, in 21 faults: a tag command whose leader was killed is in `audit` twice. The client repeated it, and the second changed nothing. The manual promises a line for each change, so the check now counts changes, and the same record passes. |
+
+A sample of the fault matrix passed 32 of 33 cases at 8192fe8d and 70 of 71 at 5d51294f. A soak of 400 versions with 97 faults passed; its source moved from 8192fe8d to 89ea8360 while it ran. Neither script needed a repair.
+
+| Smaller finding | State |
+| --- | --- |
+| Both failed cases have `round_seconds=8` and two dropouts in successive phases, which took 1.7 s and about 3 s of the upload window of 4.8 s. The attempt aborted with `uploads_deferred` before its fault, and the retry published. | Open. The cases were not changed. |
+| A site that was still downloading when an evaluation ended held up the next two for 25 s. | Fixed in f63b8814 |
+| A scheduled evaluation counts only about `sample_size` sites. The first checker took that for a lost group. | As designed |
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
