@@ -5,7 +5,7 @@ import dataclasses
 from msgspec.structs import replace
 
 from secagg.concurrency import wait_until_cancelled
-from secagg.coordinator.leader import driver, leadership, publication
+from secagg.coordinator.leader import leadership, publication
 from secagg.coordinator.leader.state_store import StateRecord
 from secagg.coordinator.ledger import writer
 from secagg.coordinator.ledger.replica import LedgerReplica
@@ -15,7 +15,7 @@ from secagg.protocol import member
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.member import CommitteeMember
 from secagg.protocol.participant import Participant
-from secagg.protocol.rounds import requests, transitions
+from secagg.protocol.rounds import leader, requests, transitions
 from secagg.protocol.rounds.phases import small_sums
 from secagg.protocol.rounds.reporter_selection import ReporterSelection
 from secagg.protocol.rounds.retry_rule import RetryRule
@@ -141,14 +141,14 @@ def delete_entries_with_records(monkeypatch):
 
 
 def accept_duplicate_upload(monkeypatch):
-    commit_checkpoint = driver.commit_checkpoint
+    commit_checkpoint = leader.commit_checkpoint
 
     def commit_without_check(view, checkpoint):
         with monkeypatch.context() as patch:
             patch.setattr(transitions, "list_positions", lambda flags: [])
             return commit_checkpoint(view, checkpoint)
 
-    monkeypatch.setattr(driver, "commit_checkpoint", commit_without_check)
+    monkeypatch.setattr(leader, "commit_checkpoint", commit_without_check)
 
 
 def ignore_sample_counts(monkeypatch):

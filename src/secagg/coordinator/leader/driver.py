@@ -36,7 +36,7 @@ from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.site_heartbeats import is_end_distant
 from secagg.protocol.rounds.state import SUM_REVEAL_PHASES, Checkpoint, ClusterState, Phase
 from secagg.protocol.rounds.state_size import describe_oversized_change, describe_oversized_opening
-from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal, commit_checkpoint
+from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal
 from secagg.protocol.rounds.view import StateView
 
 logger = logging.getLogger(__name__)
@@ -51,7 +51,7 @@ Change = Callable[[StateView], Proposal | None]
 
 
 class _Submission(NamedTuple):
-    change: Change
+    change: Change | Checkpoint
     future: asyncio.Future[None]
     is_command: bool
 
@@ -137,7 +137,7 @@ class Driver:
     async def commit_checkpoint(self, checkpoint: Checkpoint) -> None:
         """The sender learns from the committed state whether the checkpoint was refused."""
         try:
-            await self._submit(lambda view: commit_checkpoint(view, checkpoint))
+            await self._submit(checkpoint)
         except (CheckpointRejectedError, ConfigurationError) as error:
             # A deposed leader's refusal may be out of date, and must not stop the sender.
             raise UnavailableError(str(error)) from None
@@ -152,7 +152,7 @@ class Driver:
         if propose_change(self.leader.view):
             await self._submit(propose_change)
 
-    async def _submit(self, change: Change, *, is_command: bool = False) -> None:
+    async def _submit(self, change: Change | Checkpoint, *, is_command: bool = False) -> None:
         if self._has_stopped:
             raise UnavailableError("this replica is no longer the leader")
         future = asyncio.get_running_loop().create_future()
@@ -241,16 +241,34 @@ class Driver:
     async def _apply_next_change(self) -> bool:
         if not self._changes:
             return False
-        change, future, is_command = self._changes[0]
+        change, _, is_command = self._changes[0]
         async with self._store.command_lock if is_command else contextlib.nullcontext():
             if self._has_outdated_view():  # Another job's command has changed the federation.
                 return True
-            failure = await self._commit_change(change, is_command)
+            if isinstance(change, Checkpoint):
+                failures = await self._commit_checkpoints()
+            else:
+                failures = [await self._commit_change(change, is_command)]
         await self._load_committed_view()
-        self._changes.popleft()
-        if not future.done():
-            future.set_exception(failure) if failure else future.set_result(None)
+        for failure in failures:
+            if not (future := self._changes.popleft().future).done():
+                future.set_exception(failure) if failure else future.set_result(None)
         return True
+
+    async def _commit_checkpoints(self) -> list[SecaggError | None]:
+        """Commit the checkpoints at the head of the queue as one entry. Return their refusals."""
+        checkpoints: list[Checkpoint] = []
+        for change, _, _ in self._changes:
+            if not isinstance(change, Checkpoint):
+                break
+            checkpoints.append(change)
+        previous, now = self.leader.view.state, self._get_time()
+        proposal, refusals = self.leader.plan_checkpoints(checkpoints, now)
+        if proposal is not None:
+            await self._store.commit_proposal(proposal, now)
+            await self._load_committed_view()
+            _log_transition(previous, self.leader.view)
+        return refusals
 
     async def _commit_change(self, change: Change, is_command: bool) -> SecaggError | None:
         """Return why the change was refused. An error of the commit itself ends the term."""

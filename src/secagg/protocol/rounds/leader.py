@@ -5,7 +5,9 @@ the compare-and-swap alone; a leader with stale knowledge or a wrong clock only 
 """
 
 import random
+from collections.abc import Sequence
 
+from secagg.errors import ConfigurationError, SecaggError
 from secagg.protocol.messages import Report, SiteMessage
 from secagg.protocol.rounds.collection import PhaseCollection
 from secagg.protocol.rounds.incarnations import ReportedIncarnations
@@ -20,9 +22,19 @@ from secagg.protocol.rounds.phases.upload import UploadPlanner
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.scheduling import Scheduler
 from secagg.protocol.rounds.site_processes import SiteProcesses
-from secagg.protocol.rounds.state import Phase
-from secagg.protocol.rounds.transitions import Proposal
+from secagg.protocol.rounds.state import Checkpoint, Phase
+from secagg.protocol.rounds.state_size import describe_oversized_change
+from secagg.protocol.rounds.transitions import Proposal, commit_checkpoint
 from secagg.protocol.rounds.view import StateView
+
+
+def _add_checkpoint(view: StateView, checkpoint: Checkpoint) -> StateView:
+    """Return the uncommitted successor of `view`, or `view` if it already has `checkpoint`."""
+    if (proposal := commit_checkpoint(view, checkpoint)) is None:
+        return view
+    if refusal := describe_oversized_change(view.state, proposal.state):
+        raise ConfigurationError(refusal)
+    return StateView(proposal.state, view.blobs, view.authority_key, view)
 
 
 class Leader:
@@ -131,10 +143,38 @@ class Leader:
     def get_seconds_since_planning(self, now: float) -> float:
         return now - self._planned_at
 
+    def _was_stalled(self, now: float) -> bool:
+        """Whether this process or the store delayed the step, which makes the leases unreliable."""
+        liveness_timeout_seconds = self.view.state.current_settings.liveness_timeout_seconds
+        return self.get_seconds_since_planning(now) > liveness_timeout_seconds / 2
+
+    def plan_checkpoints(
+        self, checkpoints: Sequence[Checkpoint], now: float
+    ) -> tuple[Proposal | None, list[SecaggError | None]]:
+        """Return one proposal for all acceptable `checkpoints`, and each one's refusal or None.
+
+        All nodes send their last checkpoints at once, and the publication waits for every commit.
+        So the proposal also freezes the survivor set, if that would be the next step.
+        """
+        view = self.view
+        refusals: list[SecaggError | None] = []
+        for checkpoint in checkpoints:
+            try:
+                view = _add_checkpoint(view, checkpoint)
+                refusals.append(None)
+            except SecaggError as error:
+                refusals.append(error)
+        if view is self.view or (run := view.run) is None:
+            return None, refusals
+        freeze = None
+        is_timely = now < run.attempt.deadline and not self._was_stalled(now)
+        if is_timely and isinstance(self.planner, UploadPlanner):
+            freeze = self.planner.plan_early_freeze(view.state, run, now)
+        return freeze or Proposal(view.state), refusals
+
     def plan_step(self, now: float) -> Proposal | UnmaskJob | None:
-        state = self.view.state
-        if now - self._planned_at > state.current_settings.liveness_timeout_seconds / 2:
-            self.presence.suspend_all_links(now)  # This process or the store was stalled.
+        if self._was_stalled(now):
+            self.presence.suspend_all_links(now)
         self._planned_at = now
         if self.planner is None:
             return self.scheduler.plan_step(self.view, now)

@@ -6,7 +6,7 @@ from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.slice_limits import plan_slice_limits
-from secagg.protocol.rounds.state import UploadMeasurement
+from secagg.protocol.rounds.state import ClusterState, UploadMeasurement
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.vector.bit_planes import PHASE_COUNT
@@ -36,17 +36,36 @@ class UploadPlanner(PhasePlanner):
         ):
             self._reset_stall()
             return self._limit_slices(view, now)
-        state = view.state
-        if not run.is_early:  # Early uploads are wider, and the trainers spread them.
-            state = replace(state, last_upload=self._measure_uploads(now))
-        survivors = list_positions(run.committed)
-        if self._can_publish(state, survivors):
-            exclusions = collection.list_exclusions(now)
-            cutoff_at = (self._flushing_since or now) if exclusions else None
-            return transitions.freeze_survivors(state, run, exclusions, cutoff_at, now)
+        state = self._record_measurement(view.state, now)
+        if proposal := self._freeze_survivors(state, run, now):
+            return proposal
         if now < collection.common_upload_deadline and not self._has_stalled(now):
             return None
-        return self._abort_without_survivors(state, survivors, now)
+        return self._abort_without_survivors(state, list_positions(run.committed), now)
+
+    def plan_early_freeze(self, state: ClusterState, run: RunView, now: float) -> Proposal | None:
+        """Add the freeze to the uncommitted `state`, unless another checkpoint may follow."""
+        collection = self.collection
+        staged_positions = filter(collection.has_sent_upload, collection.pending)
+        if not run.committed[[*collection.iterate_awaited(now), *staged_positions]].all():
+            return None
+        return self._freeze_survivors(self._record_measurement(state, now), run, now)
+
+    def _record_measurement(self, state: ClusterState, now: float) -> ClusterState:
+        if self.collection.view.is_early:  # Early uploads are wider, and the trainers spread them.
+            return state
+        return replace(state, last_upload=self._measure_uploads(now))
+
+    def _freeze_survivors(self, state: ClusterState, run: RunView, now: float) -> Proposal | None:
+        if not self._can_publish(state, list_positions(run.committed)):
+            return None
+        exclusions = {
+            position: exclusion
+            for position, exclusion in self.collection.list_exclusions(now).items()
+            if not run.committed[position]
+        }
+        cutoff_at = (self._flushing_since or now) if exclusions else None
+        return transitions.freeze_survivors(state, run, exclusions, cutoff_at, now)
 
     def _limit_slices(self, view: StateView, now: float) -> Proposal | None:
         run = self.collection.view
