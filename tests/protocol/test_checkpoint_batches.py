@@ -92,3 +92,24 @@ def test_checkpoint_does_not_freeze(phase, member_count, stopped_sites, staged_s
 
     assert phase.coordinator.run.state.phase is Phase.UPLOAD
     assert phase.coordinator.run.committed.sum() == member_count
+
+
+def test_nodes_flush_during_the_last_lease_and_its_site_can_still_return(phase):
+    leader = phase.leader
+    for index in range(4):
+        leader.set_staged("link", index, phase.coordinator.run.state.digest)
+    assert leader.plan_step(0.0) is None
+    assert not leader.should_flush
+
+    leader.presence.disconnect_site("link", 4, Departure.CLOSED, 0.0)
+    assert leader.plan_step(0.1) is None
+    assert leader.should_flush
+    phase.commit_checkpoints([phase.create_checkpoint("a", range(4))], 0.2)
+    assert phase.coordinator.run.state.phase is Phase.UPLOAD
+
+    leader.presence.connect_site("link", 4, 0.3)
+    assert leader.plan_step(0.3) is None
+    assert not leader.should_flush
+    phase.commit_checkpoints([phase.create_checkpoint("b", [4])], 1.0)
+    assert phase.coordinator.run.state.phase is Phase.CONFIRM
+    assert phase.coordinator.run.committed.all()

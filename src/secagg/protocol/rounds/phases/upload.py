@@ -12,11 +12,15 @@ from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.vector.bit_planes import PHASE_COUNT
 from secagg.protocol.wire import list_positions
 
+_FLUSH_LEAD_SECONDS = 0.5
+"""The last checkpoints overlap with this much of the last lease. A return costs one more."""
+
 
 class UploadPlanner(PhasePlanner):
     def __init__(self, run: RunView, presence: Presence, now: float) -> None:
         super().__init__(run, presence, now)
-        self._flushing_since: float | None = None
+        self._closing_since: float | None = None
+        """Since when the phase has waited only for checkpoints."""
         self._majority_sent_at: float | None = None
         """When nodes had received half of the uploads."""
         self._limits_due_at = now
@@ -27,10 +31,11 @@ class UploadPlanner(PhasePlanner):
         if self._majority_sent_at is None and 2 * collection.count_sent() >= run.uploaders.sum():
             self._majority_sent_at = now
         seconds_left = run.attempt.upload_deadline - now
-        self.should_flush = seconds_left < run.attempt.settings.heartbeat_seconds or all(
+        is_closing = seconds_left < run.attempt.settings.heartbeat_seconds or all(
             map(collection.has_sent_upload, collection.iterate_awaited(now))
         )
-        self._flushing_since = (self._flushing_since or now) if self.should_flush else None
+        self._closing_since = (self._closing_since or now) if is_closing else None
+        self.should_flush = is_closing or self._awaits_only_expiring_leases(now)
         if any(
             now < collection.get_upload_deadline(item) for item in collection.iterate_awaited(now)
         ):
@@ -51,6 +56,14 @@ class UploadPlanner(PhasePlanner):
             return None
         return self._freeze_survivors(self._record_measurement(state, now), run, now)
 
+    def _awaits_only_expiring_leases(self, now: float) -> bool:
+        collection, sample = self.collection, self.collection.view.context.sample
+        return all(
+            collection.has_sent_upload(position)
+            or not self._presence.is_awaited(sample[position], now + _FLUSH_LEAD_SECONDS)
+            for position in collection.iterate_awaited(now)
+        )
+
     def _record_measurement(self, state: ClusterState, now: float) -> ClusterState:
         if self.collection.view.is_early:  # Early uploads are wider, and the trainers spread them.
             return state
@@ -64,7 +77,7 @@ class UploadPlanner(PhasePlanner):
             for position, exclusion in self.collection.list_exclusions(now).items()
             if not run.committed[position]
         }
-        cutoff_at = (self._flushing_since or now) if exclusions else None
+        cutoff_at = (self._closing_since or now) if exclusions else None
         return transitions.freeze_survivors(state, run, exclusions, cutoff_at, now)
 
     def _limit_slices(self, view: StateView, now: float) -> Proposal | None:
