@@ -137,3 +137,12 @@ because TLS handshakes fill such a link.
 - A sampled site that dies while it changes nodes is still awaited, for up to 17 s.
 - A round needs about 4 s to spare for a failover.
 - A site that reaches only the degraded node is left out.
+
+### The same, with the kill reported first
+
+One commit less in a round shifted the schedules again, and a throttled leader added 21.3 and 29.3 s with seed 0. The new leader had seen two sites end their sessions on healthy nodes.
+Only then did the old leader's worker link to it, repeat their old sessions, and time out. One dead site so got a failover of 16 s.
+
+A lease now remembers a session that the site's end closed or reset. If a degraded node reports that site afterwards, the session counts as the ended replacement, as it would in the other order.
+No site selects a degraded node, so its report is old. The seeds and the limit are unchanged. Two other signs of an old session were rejected, because live sites can show them too:
+being in a link's first report, and being on a node that is only suspected.

@@ -305,3 +305,16 @@ def test_repeated_old_session_does_not_hide_a_killed_site(is_new_link_suspended)
     presence.disconnect_site("slow link", SITE, Departure.MOVED, 3.0)
 
     assert_lease_expires_at(presence, 8.0)
+
+
+@pytest.mark.parametrize("departure", [Departure.CLOSED, Departure.RESET])
+@pytest.mark.parametrize(("is_degraded", "expected_time"), [(True, 7.0), (False, 20.0)])
+def test_degraded_node_that_repeats_a_session_after_its_end_starts_no_failover(
+    departure, is_degraded, expected_time
+):
+    presence = create_presence(Phase.UPLOAD)
+    presence.disconnect_site("link", SITE, departure, 1.0)
+    presence.connect_site("slow link", SITE, 2.0, is_degraded=is_degraded)
+    presence.disconnect_link("slow link", 3.0)
+
+    assert_lease_expires_at(presence, expected_time)

@@ -221,7 +221,8 @@ class Driver:
                     self.leader.processes.set_processes(link.name, event.index, ())
                 else:
                     self._has_presence_changed = True
-                    presence.connect_site(link.name, event.index, now)
+                    is_degraded = link.hello.address.name in self._services.peers.degradations
+                    presence.connect_site(link.name, event.index, now, is_degraded=is_degraded)
                     self.leader.processes.set_processes(link.name, event.index, event.processes)
             is_suspected = link.hello.address.name in hub.suspected_names
             if is_suspected or now > link.heartbeat.expected_at + tick_seconds:

@@ -73,6 +73,8 @@ class _Lease:
     departed_at: float
     expires_at: float
     failover: _Failover | None = None
+    ended_session: "_EndedReplacement | None" = None
+    """Set if the site's end closed or reset the session."""
 
     @property
     def ends_at(self) -> float:
@@ -161,7 +163,8 @@ class Presence:
     def count_sites(self, link: str) -> int:
         return len(self._sites_by_link.get(link, ()))
 
-    def connect_site(self, link: str, index: int, now: float) -> None:
+    def connect_site(self, link: str, index: int, now: float, *, is_degraded: bool = False) -> None:
+        """No site selects a node that `is_degraded`, so such a node repeats an old session."""
         if index not in self._links_by_site and index not in self._leases:
             self.last_arrival_at = now
         lease = self._get_lease(index)
@@ -171,6 +174,8 @@ class Presence:
             lease.failover.ends_at = now + self._failover_seconds / 2
         self._newest_link_by_site[index] = link
         self._ended_replacements.pop(index, None)
+        if is_degraded and lease.ended_session and index not in self._links_by_site:
+            self._ended_replacements[index] = lease.ended_session
         self._links_by_site.setdefault(index, set()).add(link)
         self._sites_by_link.setdefault(link, set()).add(index)
 
@@ -224,6 +229,9 @@ class Presence:
         seconds = self._get_lease_seconds(departure, silent_seconds, now)
         # Half remains in any case, because the order of two nodes' reports may mislead.
         lease = self._leases[index] = _Lease(now, now + max(seconds - absent_seconds, seconds / 2))
+        if departure in _SITE_ENDED_DEPARTURES:
+            ended_at = now - absent_seconds
+            lease.ended_session = _EndedReplacement(ended_at, link_suspended_at, departure)
         if departure is Departure.MOVED:
             # Nobody uploads during these phases, so a site that keeps moving extends each once.
             if index not in self._moved_sites:
