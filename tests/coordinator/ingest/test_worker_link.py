@@ -128,3 +128,29 @@ def test_only_a_fast_prefetch_yields_to_uploads_that_wait_on_a_full_link(
         return "started"
 
     assert asyncio.run(reserve_download()) == expected_outcome
+
+
+@pytest.mark.parametrize("age_seconds", [100, 550])
+def test_sampled_site_on_a_fast_link_precedes_a_prefetch_on_a_slower_one(age_seconds):
+    async def list_started_keys():
+        services = create_services()
+        opened_at = services.links.clock.get_time() - age_seconds
+        services.follower.get_loaded_state().attempt = SimpleNamespace(opened_at=opened_at)
+        owner = IngestOwner(services)
+        for key in range(3):
+            owner._download_budget.start_transfer(key, 0, 0.0, is_exempt=False)
+        tasks = {}
+        for key, rate in (("prefetch", 2_500_000), ("sampled", FAST_RATE)):
+            is_sampled = key == "sampled"
+            model = ModelDownload(site_index=0, size=SIZE, bytes_left=SIZE, is_sampled=is_sampled)
+            call = ReserveDownload(0, SIZE, rate, model=model)
+            tasks[key] = asyncio.create_task(owner._reserve_download(key, call))
+        await asyncio.sleep(0)
+
+        owner._download_budget.end_transfer(0)
+        owner._download_queue.start_transfers()
+
+        await asyncio.wait(tasks.values(), return_when=asyncio.FIRST_COMPLETED)
+        return [key for key, task in tasks.items() if task.done() and not task.exception()]
+
+    assert asyncio.run(list_started_keys()) == ["sampled"]

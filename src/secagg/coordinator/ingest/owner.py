@@ -286,22 +286,21 @@ class IngestOwner:
     async def _reserve_download(self, key: Hashable, call: messages.ReserveDownload) -> None:
         state = self._services.get_job(call.job).follower.get_loaded_state()
         settings, requested_at = state.current_settings, get_monotonic_time()
-        pause_seconds = self._prefetches_paused_until - requested_at
-        if (
-            pause_seconds > 0
-            and call.model is not None
-            and is_fast_prefetch(call.model, call.rate, settings.upload_window_seconds)
-        ):
+        model, seconds_left = call.model, settings.upload_window_seconds
+        can_wait = model is not None and is_fast_prefetch(model, call.rate, seconds_left)
+        if can_wait and (pause_seconds := self._prefetches_paused_until - requested_at) > 0:
             await asyncio.sleep(min(pause_seconds, settings.liveness_timeout_seconds))
             raise RequestError(ErrorCode.BUSY, "uploads of an open attempt are ahead; try again")
         await self._wait_for_pacer(key, call, settings.liveness_timeout_seconds)
-        age_seconds = self._links.clock.get_time() - state.attempt.opened_at if state.attempt else 0
+        if state.attempt is not None and not can_wait:
+            seconds_left -= self._links.clock.get_time() - state.attempt.opened_at
         request = TransferRequest(
             key=key,
             size=call.size,
             rate=call.rate,
-            seconds_left=settings.upload_window_seconds - age_seconds,
+            seconds_left=seconds_left,
             is_background=call.is_background,
+            is_prefetch=model is not None and not model.is_sampled,
         )
         timeout_seconds = requested_at + settings.liveness_timeout_seconds - get_monotonic_time()
         await self._download_queue.acquire_transfer_slot(request, timeout_seconds)

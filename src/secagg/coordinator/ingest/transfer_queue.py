@@ -39,6 +39,8 @@ class TransferRequest:
     is_resumed: bool = False
     is_background: bool = False
     """No round waits for it. It starts last, and leaves a part of the budget to the others."""
+    is_prefetch: bool = False
+    """Only a later attempt needs it, so it follows those of open attempts, whatever their rates."""
     phase_started_at: float = -math.inf
     """The monotonic time at which all sites were asked for this transfer at once."""
     reserve_disk: Callable[[], bool] = lambda: True
@@ -69,12 +71,12 @@ class TransferRequest:
         return _BURST_BUDGET_FRACTION if now < self.phase_started_at + burst_seconds else 1.0
 
     @property
-    def priority(self) -> tuple[bool, float]:
+    def priority(self) -> tuple[bool, bool, float]:
         """All transfers have one deadline. An unmeasured link may be the slowest."""
         if self.is_background:
-            return True, math.inf
+            return True, True, math.inf
         slack_seconds = get_slack_seconds(0, (self.size, self.rate)) if self.rate else -math.inf
-        return not self.is_urgent, slack_seconds
+        return not self.is_urgent, self.is_prefetch, slack_seconds
 
 
 class TransferQueue:
