@@ -247,3 +247,21 @@ def test_lost_leader_costs_no_attempt_and_no_site_that_has_uploaded_early(second
 
     assert list_outcomes(world)[2:] == [(None, True)]
     assert world.checker.survivor_sets[1] == set(range(5))
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2])
+@pytest.mark.parametrize("is_early", [True, False], ids=["early", "measured"])
+def test_new_leader_plans_only_after_it_has_the_rate_of_a_site_that_changes_nodes(seed, is_early):
+    training_seconds = {LONG_TRAINER: LONG_SECONDS} if is_early else {}
+    with open_mixed_world(training_seconds, seed) as world:
+        world.wait_for_version(1, 200)
+        phase = "report" if is_early else "bound_reveal"
+        assert world.run_for(60, lambda: world.phase == phase)
+        world.run_for(1.0 if is_early else 0.0)
+        world.sites[SLOW_SITE].latency = 0.2
+        world.leader.lose_power()
+        world.wait_for_version(2, 60)
+
+    record = world.checker.attempts[-1]
+    assert (record.has_early_plan, record.survivor_count) == (is_early, 5)
+    assert record.narrow_upload_bytes < record.upload_bytes

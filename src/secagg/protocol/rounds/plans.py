@@ -1,6 +1,6 @@
 """A run's plan: measured, after its bound sum, or early, from the forecast of earlier attempts."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from secagg.protocol.rounds.floor_margin import get_missed_floor_count, list_concentrated_tensors
 from secagg.protocol.rounds.presence import Presence
@@ -22,6 +22,15 @@ def get_forecast(view: StateView, run: RunView) -> Forecast | None:
     forecast = view.state.forecast
     is_valid = forecast is not None and forecast.applies_to(run.base_model, run.context.policy)
     return forecast if is_valid else None
+
+
+def awaits_rates(
+    view: StateView, run: RunView, presence: Presence, positions: Iterable[int], now: float
+) -> bool:
+    """Whether a new leader must delay the plan, which would take an unknown link for a fast one."""
+    return view.pacing.is_measurable and any(
+        presence.expects_report(run.context.sample[position], now) for position in positions
+    )
 
 
 def plan_uploads(

@@ -338,6 +338,14 @@ class Presence:
     def has_report(self, index: int) -> bool:
         return index in self._reports
 
+    def expects_report(self, index: int, now: float) -> bool:
+        """Whether this leader lacks the site's rates only because of a failover that still runs."""
+        return (
+            index not in self._reports
+            and self.was_failing_over(index, now)
+            and self.is_awaited(index, now)
+        )
+
     def has_departed_since(self, index: int, time: float) -> bool:
         return index in self._leases and self._leases[index].departed_at >= time
 

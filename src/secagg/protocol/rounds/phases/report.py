@@ -10,7 +10,7 @@ from secagg.protocol.messages import ReportAnswer
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds import abort_messages, transitions
 from secagg.protocol.rounds.phases.planner import PhasePlanner
-from secagg.protocol.rounds.plans import get_forecast, plan_early_uploads
+from secagg.protocol.rounds.plans import awaits_rates, get_forecast, plan_early_uploads
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.report_timing import ReportTiming
 from secagg.protocol.rounds.reporter_selection import ReporterSelection
@@ -125,6 +125,8 @@ class ReportPlanner(PhasePlanner):
         # A retry's sites may have their results already, and report them within this time.
         start = run.state.phase_started_at + settings.liveness_timeout_seconds
         if now < max(start, self._compared_at + settings.heartbeat_seconds):
+            return None
+        if awaits_rates(view, run, self._presence, list_positions(run.participants), now):
             return None
         self._compared_at = now
         awaited = list(self.collection.iterate_awaited(now))

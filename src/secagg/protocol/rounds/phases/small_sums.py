@@ -10,7 +10,12 @@ from secagg.protocol.messages import SumAnswer, SumRefusal
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds import abort_messages, transitions
 from secagg.protocol.rounds.phases.committee import CommitteePlanner
-from secagg.protocol.rounds.plans import find_early_plan_error, get_forecast, plan_uploads
+from secagg.protocol.rounds.plans import (
+    awaits_rates,
+    find_early_plan_error,
+    get_forecast,
+    plan_uploads,
+)
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
@@ -40,6 +45,12 @@ class SumRevealPlanner(CommitteePlanner):
         answers = self._select_member_answers(SumAnswer)
         if len(answers) < threshold:
             return self._abort_for_refusals(view, len(answers), now)
+        if (
+            kind is SumKind.BOUND
+            and not run.is_early
+            and awaits_rates(view, run, self._presence, list_positions(run.uploaders), now)
+        ):
+            return None
         if len(answers) > self._failed_share_count:
             shares = {index: answer.share for index, answer in answers.items()}
             total = restore_report_sum(run.report_layout, run.state.digest, kind, shares)
