@@ -10,7 +10,8 @@ from pathlib import Path
 from matplotlib import pyplot
 
 ROOT = Path(__file__).parents[1]
-COLOR_BY_SYSTEM = {"flower": "tab:orange", "baseline": "tab:gray", "current": "tab:blue"}
+COLOR_BY_SYSTEM = {"flower": "tab:orange", "0.3.0": "tab:gray", "current": "tab:blue"}
+SYSTEM_BY_NAME = {"flower": "flower", "3f62261": "0.3.0"}
 LATER_ATTEMPTS = slice(1, None)
 """The first attempt of a run also downloads the whole model."""
 
@@ -22,11 +23,11 @@ def read_runs():
 
 
 def select_values(runs, scenario, field):
-    """Return the values by system. A system that is named after a commit is the current one."""
+    """Return the values by system. Any commit but that of 0.3.0 is the current one."""
     values = {system: [] for system in COLOR_BY_SYSTEM}
     for run in runs:
         if run["scenario"] == scenario:
-            system = run["system"] if run["system"] in values else "current"
+            system = SYSTEM_BY_NAME.get(run["system"], "current")
             if system == "flower":  # It runs one round.
                 values[system] += run[field]
             else:
@@ -46,12 +47,11 @@ def draw_bars(axes, title, values_by_system):
 
 
 def draw_peer_comparison(runs):
-    figure, panels = pyplot.subplots(1, 4, figsize=(11, 3), layout="constrained")
-    cells = [(size, measure) for size in ("100x1m", "600x100k") for measure in ("round", "publish")]
-    for axes, (size, measure) in zip(panels, cells, strict=True):
-        values = select_values(runs, f"peer-{size}", f"{measure}_seconds")
-        draw_bars(axes, f"{size}: {measure}, s", values)
-        axes.set(yscale="log", ylim=(0.1, 400))
+    figure, panels = pyplot.subplots(1, 2, figsize=(7, 3), layout="constrained")
+    for axes, measure in zip(panels, ("round", "publish"), strict=True):
+        values = select_values(runs, "peer-100x1m", f"{measure}_seconds")
+        draw_bars(axes, f"100 sites, 1M parameters: {measure}, s", values)
+        axes.set(yscale="log", ylim=(0.1, 100))
     return figure
 
 

@@ -409,10 +409,7 @@ calibrates, and takes 1.5 to 2.3 times as long. Cells are seconds: the median, t
 | 600 x 100k, degree 108 (Flower: 44) | Round | 308, 317 | 30.9, 31.9 | 10.2, 12.4 | 30 | 20 |
 | | Publish | 251, 269 | 1.48, 1.70 | 0.91, 1.16 | 276 | 200 |
 
-![The same, on a logarithmic scale](../docs/images/flower.png)
-
-- `baseline` is commit 3270509, the first that ran a whole round. `benchmarks/results/` has each run, and
-  `benchmarks/plot_results.py` draws them.
+- `baseline` is commit 3270509, the first that ran a whole round. `benchmarks/results/before-0.1.0/` has each run.
 - Most of the gain over `baseline` is a shorter wait for killed sites. About 2 s of it at 600 sites comes
   from the simulator's own use of the cores.
 - A simulated site that is killed sends a FIN. A real one with unread data sends a reset, and is then
