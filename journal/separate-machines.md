@@ -189,3 +189,57 @@ comparison with the oracle, and had one election and one false verdict, which 57
 **The question that one machine cannot answer:** do three 8-core replicas in three regions, 80 ms apart, carry four full-size jobs when the leader's region is lost at the traffic peak?
 On one machine the replicas shared 125 GB of memory, one disk and a loopback device without a limit (`four-jobs.md`). They used 43 GB of memory and 36 to 48 GB of staged files, at peaks of 8 to 13 Gbps.
 A real replica here has 32 GiB of memory, less than 32 GiB of disk, and a tunnel that carried 290 to 600 MB/s. After the loss, two of them must move the 340 GB of a period, which is 285 MB/s each on average.
+
+### Method
+
+`benchmarks/separate_machines/four-jobs.toml` ran on 18 virtual machines: three replicas of 8 cores, 32 GiB and 24 GB of free disk, and 15 site machines with 90 cores, which were at most 64% busy.
+Each region had one replica and a third of the sites. The kernel shaped each site's rates, the network added the round trips, and the two slowest classes of link reset as in the simulator.
+Sites choose their node by a hash, so two thirds of them were 80 ms further from it. The loss is a silent partition of the leader's machine, for good. **The sites of its region stay**, so two replicas carry the whole load.
+With a third of the sites lost too, the attempts would abort by `min_survivors` (`scenarios/alliance-regions.toml`). Both remaining replicas compared every version on their own disks with the oracle.
+
+Plain TCP into a replica reached 600 to 790 MB/s, and its disk wrote 370 to 420 MB/s. The tunnel is one thread for both directions, and saturated at 450 to 650 MB/s of this traffic.
+The hypervisor took 0.4 to 1.4 of a replica's cores on average, and up to 5.5 for 10 s, which also inflates the CPU times. The second and third runs shared other machines than the first, with older processors. Their tunnels saturated at 250 to 450 MB/s.
+
+### The first result, at 665bac18
+
+All twelve versions were right. The run **failed**: 57 live sites were cut off, and the checker counts the abort in period 3 against P6.
+
+| All four jobs | Period 1, a cold start | Period 2, leader lost 65 s into the first job's uploads | Period 3, two replicas |
+| --- | --- | --- | --- |
+| Seconds of a round | 471 to 550 | 497 to 577 | 527 to 575; 321 + 305 with the retry |
+| Seconds since the job's previous version | | 566, 567, 590, 707 | 580, 611, 630, 697 |
+| Live sites cut off, all at 2 Mbps | 2 | 54 | 1 |
+| Aborts | 0 | 0 | 1, `uploads_deferred` |
+| Elections without a fault | 1 | 0 | 0 |
+| Core-seconds | 2,716 | 1,733 | 1,326, and 107 on the lost replica |
+| GB from sites; to sites; between replicas | 161; 372; 34 | 157; 221; 28 | 156; 150; 26 |
+| Peak Gbps from sites; to sites | 6.5; 9.4 | 6.9; 9.2 | 7.9; 5.7 |
+| A replica's peak GB of memory; of files | 15.3; 14 | 15.9; 13 | 15.9; 13 |
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| A new leader planned without any site's rates | It committed an early plan 0.4 s after its election. No upload was narrow, so sites at 2 Mbps had to send 73 MB instead of about 58, and 54 of 65 missed the deadline. A measured plan had the same fault. | Both plans wait for the report of each site that is still changing nodes, for at most one failover (`test_new_leader_plans_only_after_it_has_the_rate_of_a_site_that_changes_nodes`). |
+| The cold start's allocations probably cost the leader its term | Each node allocated 6 GB of upload memory within 10 s, on up to 32 threads. Its idle fraction fell to 5%, and its 2 s timer was 1.8 s late. Nothing was profiled at that moment. | Two allocations at a time |
+| The slowest uploads waited for disk space | Sites at 2 Mbps waited up to 110 s before their first byte. Uploads at 5 Mbps of an earlier job had reserved the budget. | A narrow upload may use 85% of the space instead of 70%. |
+| A refusal for space discarded another job's upload | All jobs share a site's node. 15 to 40% of the uploads at 5 Mbps that began at once were sent to two nodes, also in period 1, and no mirror existed. | After `no_space`, a site stays while its node holds another job's upload. |
+| Uploads that lacked only bandwidth got `no_space` too | By reading. In most attempts, half or more of the fast sites changed nodes while they waited. | They get `busy`. |
+
+I first took the tunnel for the only limit, because it was saturated and dropped up to 5,000 packets a second. The waits of the slowest sites, which bypass the bandwidth budget, then showed the disk.
+
+The abort was the design's choice. A site at 2 Mbps had dropped out in period 2, while it prefetched its next job's model, and returned with 66 MB to fetch. The leader waited for it, and repeated the attempt to count everyone.
+The lost replica had little part in that. The same kind of site delayed the report phase of the attempt that lost 54 sites.
+
+### The second result, with those five changes
+
+The source was 6f0cc294 with 36c2ccf7 and ebe05c60. The run had two periods, and was stopped during a retry in the second. All seven versions were right. It **failed** again, for another reason.
+
+Period 1 cut off no site and had no election without a fault, with rounds of 442 to 565 s and 2,922 core-seconds. The leader was lost while three jobs uploaded and every link was saturated.
+Then 280 sampled sites on the two *fastest* classes of link made no progress for five minutes. Two jobs published after 596 and 597 s without 20 live sites each. One deferred its uploads, lost 9 sites, and published 996 s after its previous version.
+The fourth reached its deadline of 600 s in the publication, and aborted.
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| Prefetches for the next period starved the open attempts' downloads | The queue ordered downloads only by their duration. With a full link the budget was at its floor, and prefetches at 20 Mbps always came before sampled sites at 100 Mbps or more. | A prefetch follows every download of an open attempt, and a fast one no longer becomes urgent near another attempt's deadline (a25a8109). |
+| Prefetches also competed with the uploads | During the upload peaks a node sent 100 to 200 MB/s, and the link was idle at the end of each period. | Fast prefetches pause while uploads wait on a full link (9777ab9a). |
+| A refused mirror was repeated on all 32 streams at every heartbeat | Most connections to the peer's core were less than 9 s old, and TLS handshakes were a tenth of the core's samples. | After a failure, one empty request goes first (9777ab9a). |
+| An attempt that is still in its report phase at the extended upload deadline has 15 s for four small sums and the publication | These took 11, 12 and over 15 s at 80 ms. | None. It needs a site that reports that late, under an early plan and after a failover. |
