@@ -114,3 +114,4 @@ Method: read every diff that deletes a line of `tests`, of the simulator or of t
 | 003e7671, 8db50c41, d321eb5d, 54f4ab8e, 5a6c5dc4, a4c64a66 | Renamed members, one message, and added parameters whose defaults are the old cases | Equal |
 | 4aba0af5 | `test_kill_at_each_step_loses_nothing` holds the leader before the next step until that kill is armed. `test_lost_disks.py` repeats a read after `BUSY`. | Equal triggers and assertions. The read no longer has to succeed within one request, whose `BUSY` reply only means that a rebuild still runs. Any other error, or a wrong digest, still fails. |
 | 36c2ccf7, 204da96a | `test_shared_disk.py` skips the narrow slot, which has its own tests. One test went with its unused query. | The expected counts are equal, and the deleted test injected no fault. |
+| 688214be | The injected bug `accept_duplicate_upload` patches the function in its new module. | Equal |

@@ -50,11 +50,14 @@ class History:
         return [record for record in self.events if record["event"] == event]
 
     def get_entries(self):
-        """Return the first `model list` entry seen for each version, with its time as `seen_at`."""
+        """Return each version's first `model list` entry. A reader or site had it at `seen_at`."""
         entries = {}
         for record in sorted(self.list_events("list"), key=lambda record: record["time"]):
             for entry in record["entries"]:
                 entries.setdefault(entry["version"], {**entry, "seen_at": record["time"]})
+        for record in self.list_events("train"):
+            if entry := entries.get(record["version"]):
+                entry["seen_at"] = min(entry["seen_at"], record["time"])
         return entries
 
     def get_statuses(self):

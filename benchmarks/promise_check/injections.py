@@ -317,7 +317,7 @@ def inject_omitted_group(history):
 
 
 def inject_changed_result(history):
-    history.get_final_report("evaluations")[0]["site_ids"].pop()
+    history.get_final_report("evaluations")[0]["site_ids"].append("injected")
 
 
 def inject_lost_result(history):
