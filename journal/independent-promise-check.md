@@ -548,7 +548,7 @@ These runs preceded the last changes of the source. Other work kept the load ave
 | 24 | 90c1ccdc; `minority` with a delay | Every task was refused, correctly, because exact tasks had begun to need `--exact`. Two checks were wrong: a rebuild's entry is not permanent, and a site that does not name a job may fill its sample. |
 | 25 | 54f4ab8e; `fixed`, with private sums | The checker did not read `task-audit.jsonl`, and so expected budget that was spent. With that file the same record passes. |
 | 26 | 1de8df16; `overlapping` | **Failed: a replica never rejoined.** See [HANG-100](bug-hang-100-corrupt-revocation-list.md). |
-| 27 | 90193d05; the same seed, after that fix | Every check passed, in 34 faults and 103 versions. One injection was missed, so `check_archive` now counts each bucket's objects. |
+| 27 | 90193d05; the same seed, after that fix | Every check passed, in 34 faults and 106 versions. One injection was missed, so `check_archive` now counts each bucket's objects. |
 | 28 | f9961dec; `minority` with a delay | One check failed, in 21 faults: a tag command whose leader was killed is in `audit` twice. The client repeated it, and the second changed nothing. The manual promises a line for each change, so the check now counts changes, and the same record passes. |
 
 A sample of the fault matrix passed 32 of 33 cases at 8192fe8d and 70 of 71 at 5d51294f. A soak of 400 versions with 97 faults passed; its source moved from 8192fe8d to 89ea8360 while it ran. Neither script needed a repair.
@@ -558,6 +558,27 @@ A sample of the fault matrix passed 32 of 33 cases at 8192fe8d and 70 of 71 at 5
 | Both failed cases have `round_seconds=8` and two dropouts in successive phases, which took 1.7 s and about 3 s of the upload window of 4.8 s. The attempt aborted with `uploads_deferred` before its fault, and the retry published. | Open. The cases were not changed. |
 | A site that was still downloading when an evaluation ended held up the next two for 25 s. | Fixed in f63b8814 |
 | A scheduled evaluation counts only about `sample_size` sites. The first checker took that for a lost group. | As designed |
+
+## Run 29: the final source, with the fault matrix and the soak
+
+These are the first results on the source of ebe05c60. All three ran together on 20 cores that the test suite also used, and no failed case was repeated.
+
+| Check | Load average | First result |
+| --- | --- | --- |
+| Promise check, `--seed 2210` | 100 to 200 | **Failed: 75 of 77 checks passed.** It had 14 faults, 131 versions of three jobs, 1,308 committed uploads and 33 tasks. No result was wrong or lost. 134 of 135 injections were detected; the other found no record to change. |
+| Fault matrix, `--seed 1` | 50 to 200 | **Incomplete and failed: 431 of 460 cases passed,** and 194 did not run for lack of time. |
+| Soak, `--versions 700 --seed 1`, 29 minutes | 50 to 200 | Passed: 700 versions in 700 attempts, with 166 faults. Python's memory by quarter was 255.7, 264.2, 271.0 and 271.0 MiB, and the open files 206, 213, 213 and 216. That growth of 10 files is exactly the limit. |
+
+- **`check_task_failover` failed, and the fault is open.** The leader was paused for 12 s while a restarted replica was not yet a member, so none took over. When it resumed, it failed an open evaluation
+  with eight sites `timed out`. By reading, `TaskLeader` counts its own stall against the sites' 10 s. Three such pauses of a single replica did not reproduce it.
+- **`check_thresholds` failed through the checker.** Its readers saw a version 11 s late, during a partition that began 4 s after nine sites had trained on it. It now dates a version by any client's first observation.
+  The same record then passes that check, and all 135 injections are detected.
+- **All 29 failed cases have `round_seconds=8`:** 26 of 60 with three replicas, and 3 of 43 with five. Each is an abort or a cut-off site, and the checker names six as P6. None violates P1 to P5, or has a traceback.
+  All 357 cases with longer rounds passed.
+- The first 87 cases, with those 26 failures, ran with `--jobs 13`, which overloaded the machine. That run was stopped, and the cases without a result ran in random order, 4 to 8 at a time.
+  As a control, 30 other cases (`--seed 2 --match 'minority_3x8s-.*-leader' --jobs 2`) all passed at a load of 55 to 85. So load is the likely cause of most failures, but two dropouts in successive phases also nearly fill an 8 s round.
+- **Not checked by the promise check:** power loss, full disks, five replicas, aggregators, `recover`, `restore` and backups, reverts, revocations, `archive recall` and the repair of a bucket, private evaluations, `--file` candidates, cancelled tasks,
+  trainer versions, `--max-mbps`, the uniformity of samples, and the retry rule. P3 is inferred from the audit logs.
 
 ## Wrong guesses and gaps
 
