@@ -2,7 +2,7 @@
 
 `secagg simulate scenarios/alliance.toml --report report.json`, then `python -m benchmarks.timeline_table report.json`, whose rows are condensed here.
 Three replicas with two workers each, all 2,400 sites and their links ran on 12 virtual AMD EPYC processors. No other program was given those 12, but the other 20 had a load average
-of 40 to 110, and they share the host and the disk. Each table is one run. Every version counted every live site and matched the float64 average.
+of 40 to 110, and they share the host and the disk. The table is one run. Every version counted every live site and matched the float64 average.
 
 ## At 8192fe8d, with the timeline added
 
@@ -71,6 +71,8 @@ So the round is within 4% of its limit, and only fewer bits on those links can s
 ## What the table led to
 
 The two later runs ended after the second version's downloads, at loads of 75 to 105 on the other processors.
+They were stopped before the comparison with the float64 average. In the second, version 1 took 386 s and 261 core-seconds.
+**There is no complete run after these changes, and so no second table.**
 
 | Change | Evidence | Gain by itself |
 | --- | --- | --- |
