@@ -109,7 +109,7 @@ Method: read every diff that deletes a line of `tests`, of the simulator or of t
 | Commit | Change | Verdict |
 | --- | --- | --- |
 | fdee97a8 | The simulator holds a second fault until a restarted replica votes. | **The trigger is narrower**, and the assertions are equal. The removed overlap is a loss of two of three replicas, which P6 does not cover. `test_returning_replica_waits_for_the_peer_that_failed_meanwhile` and `test_removed_replica_cannot_stand_in_for_a_member` keep its outcome. A replica that does not vote within 60 s now fails the run. |
-| d1eb0c57 | The deterministic tests, the demo and the site bugs use the simulator's checker. | At least as strict. Each deleted check has a counterpart, and every world checks all its jobs' histories when it closes, also after a failure. `can_isolate_sites` found all of 3,000 random families with two sets that differ by one or two sites, which the deleted retry check covered. The injected bugs keep their seeds. One loss: `test_retries_omit_and_name_a_site_that_masks_incorrectly` replaces `_check_outcome`, and so no longer checks its deadlines. |
+| d1eb0c57 | The deterministic tests, the demo and the site bugs use the simulator's checker. | At least as strict. Each deleted check has a counterpart, and every world checks all its jobs' histories when it closes, also after a failure. `can_isolate_sites` found all of 3,000 random families with two sets that differ by one or two sites, which the deleted retry check covered. The injected bugs keep their seeds. One loss: `test_retries_omit_and_name_a_site_that_masks_incorrectly` replaces `_check_outcome`, and so no longer checked its deadlines; it now asserts them itself. |
 | 9c991d89 | The simulated network delivers a FIN or a reset without the batch delay. | It follows the product's change, which `test_tls_server.py` tests on real sockets with the old delay and an infinite one. |
 | 003e7671, 8db50c41, d321eb5d, 54f4ab8e, 5a6c5dc4, a4c64a66 | Renamed members, one message, and added parameters whose defaults are the old cases | Equal |
 | 4aba0af5 | `test_kill_at_each_step_loses_nothing` holds the leader before the next step until that kill is armed. `test_lost_disks.py` repeats a read after `BUSY`. | Equal triggers and assertions. The read no longer has to succeed within one request, whose `BUSY` reply only means that a rebuild still runs. Any other error, or a wrong digest, still fails. |

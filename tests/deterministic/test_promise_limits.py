@@ -46,6 +46,7 @@ def test_retries_omit_and_name_a_site_that_masks_incorrectly(monkeypatch, index)
         monkeypatch.setattr(quantization, "add_masks", add_corrupt_masks)
         assert world.run_for(1000, lambda: len(records) == 5 or world.checker.head_version == 2)
 
+    assert all(record.ended_at - record.opened_at < LAYOUT.round_seconds for record in records)
     assert {record.abort_reason for record in records[:-1]} == {AbortReason.CHECKSUM_MISMATCH}
     if records[-1].version is None:
         pytest.fail(f"no attempt omits site {index}")
