@@ -243,3 +243,61 @@ The fourth reached its deadline of 600 s in the publication, and aborted.
 | Prefetches also competed with the uploads | During the upload peaks a node sent 100 to 200 MB/s, and the link was idle at the end of each period. | Fast prefetches pause while uploads wait on a full link (9777ab9a). |
 | A refused mirror was repeated on all 32 streams at every heartbeat | Most connections to the peer's core were less than 9 s old, and TLS handshakes were a tenth of the core's samples. | After a failure, one empty request goes first (9777ab9a). |
 | An attempt that is still in its report phase at the extended upload deadline has 15 s for four small sums and the publication | These took 11, 12 and over 15 s at 80 ms. | None. It needs a site that reports that late, under an early plan and after a failover. |
+
+### The closing result, at ebe05c60
+
+All eight versions were right, **no live site was cut off, and the checker passed. The period of 600 s was missed.** The machines were those of the second run, and the run was not repeated.
+
+| All four jobs | Period 1, a cold start | Period 2, leader lost while three jobs uploaded |
+| --- | --- | --- |
+| Seconds of a round | 465 to 478 | 444; the others 364 to 377, and then a retry of 422 to 567 |
+| Seconds since the job's previous version | | 537, 858, 966, 1,062 |
+| Aborts | 0 | 3, `uploads_deferred`, all before the loss |
+| Seconds from the last upload to the version | 11 to 15 | 14 to 21 |
+| Seconds of the period; core-seconds | 768; 2,817 | 1,046; 3,017, with parts of the third rounds |
+| GB from sites; to sites; between replicas | 158; 300; 31 | 195; 303; 34 |
+| Peak Gbps from sites; to sites | 7.4; 7.2 | 3.8; 6.2 |
+| A replica's peak GB of memory; of files | 14.8; 14 | 16.2; 14 |
+
+In period 2 the hypervisor took 3.4 of one replica's 8 cores on average, and that replica moved about 180 MB/s. The leader's link was saturated too. Downloads therefore lasted over 330 s, and three jobs deferred their uploads.
+Sites stay in their own node's queue, although the third replica had capacity for part of that time. The retries then uploaded together, and the leader was cut off 110 s after the first had opened.
+**The election took 44 s,** against 3 to 4 s in the earlier runs. One remaining replica had four cores waiting for its disk in that time, and the other was the slow one. The cause was not established.
+So this run does not show whether the changes would keep the period on the first run's machines. Against the second run, on the same machines, the cold start's longest round fell from 565 to 478 s. No change was measured by itself.
+
+### Where the time goes
+
+Times are from the attempt's opening. Shares are up to the time at which 90% of the survivors had uploaded. The limit of the links is the slowest survivor's delta, training and narrow upload at its nominal rates.
+The nodes' limit is lower with three of them: the 440 GB that cross their links in period 2 of the first run take about 290 s at 500 MB/s each, and 440 s with two.
+
+| | First run, `default` version 2, leader lost | Second run, the same | Closing run, `default` version 1 | Closing run, `demand` version 2 | Closing run, the retry of `default` version 2, leader lost |
+| --- | --- | --- | --- | --- | --- |
+| Round; limit of the links, s | 546; 382 | 596; 412 | 476; 261 | 444; 428 | 422; 381 |
+| `keys`: 50%; 90%; last, s | 0.7; 0.9; 13 | 0.5; 0.5; 1.0 | 1.2; 2.2; 6.0 | 0.5; 1.0; 2.2 | 0.5; 0.7; 3.5 |
+| `shares`: 50%; 90%; last, s | 14; 15; 19 | 16; 17; 17 | 7.0; 7.4; 8.4 | 3.6; 4.1; 6.5 | 19; 20; 21 |
+| `download`: 50%; 90%; last, s | 62; 116; 137 | 46; 154; 580 | 1.3; 78; 132 | 72; 215; 329 |  |
+| `report`: 50%; 90%; last, s | 80; 134; 182 | 62; 174; 594 | 16; 97; 184 | 94; 239; 351 | 25; 25; 27 |
+| `bound_reveal`: 50%; 90%; last, s | 184; 184; 185 | 587; 587; 588 | 193; 193; 195 | 353; 353; 356 | 30; 31; 34 |
+| `upload`: 50%; 90%; last, s | 263; 428; 538 | 149; 434; 588 | 343; 444; 458 | 184; 340; 428 | 254; 369; 404 |
+| `commit`: 50%; 90%; last, s | 273; 456; 541 | 178; 464; 587 | 354; 454; 466 | 191; 372; 436 | 263; 381; 410 |
+| `vector_reveal`: 50%; 90%; last, s | 542; 543; 544 | 590; 590; 591 | 468; 469; 472 | 438; 439; 440 | 415; 415; 417 |
+| Publication, s | 7.4 | 8.0 | 11 | 16 | 17 |
+| A model's request until its headers: median; 99%, s | 0.7; 15 | 2.1; 15 | 1.0; 15 | 2.4; 15 | 0.8; 15 |
+| `GET /v1/versions`: median; 99%, s | 0.2; 1.6 | 0.2; 4.1 | 0.2; 1.3 |  | 0.1; 3.4 |
+| An upload's request: median; 99%, s | 26; 254 | 31; 294 | 26; 152 | 30; 279 | 26; 247 |
+| Sites transferring; training, % | 19; 4 | 24; 4 | 20; 4 | 24; 6 | 21; 0 |
+| Sites waiting for a node's download slot; upload slot; checkpoint, % | 10; 6; 2 | 11; 2; 4 | 0; 16; 3 | 23; 0; 4 | 0; 34; 7 |
+| Sites waiting for other sites' reports; uploads, % | 24; 34 | 3; 52 | 36; 20 | 3; 39 | 1; 30 |
+| Replicas with a runnable thread; on disk; waiting for links, % | Not measured | 62; 0; 24 | 70; 1; 29 | 68; 0; 31 | 69; 1; 14 |
+| The last 10% at 1,000; 20; 5; 2 Mbps up | 0; 0; 1; 55 | 12; 4; 0; 37 | 0; 0; 5; 51 | 6; 9; 0; 42 | 48; 7; 0; 0 |
+| The last site: uplink; transferring; waiting for a slot; for others, s | 2 Mbps; 425; 47; 54 | 1000 Mbps; 6; 548; 2 | 2 Mbps; 347; 26; 75 | 2 Mbps; 414; 2; 1 | 1000 Mbps; 4; 370; 6 |
+
+The sites mostly wait: for each other, and then for a node's slot. The replicas' own processes used 1 to 3 of their 8 cores during the uploads, and the tunnel about 2. The last sites are those at 2 Mbps, unless a node is saturated; then they are the fastest, which queue last.
+
+### The answer, and what stands in the way
+
+On these machines, three replicas **do not reliably carry four jobs every 600 s**. They publish right versions through the loss of a region, but late.
+
+- **The nodes' links.** With about 500 MB/s for both directions together, two replicas published every 580 to 697 s. With 180 to 400 MB/s, three did not keep the period. A duplex 10 Gbps link was not available.
+- **The disk.** With 24 GB free, mirrors were refused in every period, so a site that changes nodes repeats its upload. A loss late in the slowest uploads was not run.
+- **Placement.** A slow replica keeps its third of the sites, and sets the pace.
+- **CPU** was 1,330 to 1,730 core-seconds in the first run's later periods, against the target of 800, but was not the limit. Nor was memory.
