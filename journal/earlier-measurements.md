@@ -493,3 +493,47 @@ Each ran once with seed 1 on release 0.3.0, on an AMD EPYC with 32 shared proces
 | Soak at c9298d7, on 4 cores, 32 minutes | Passed: 1,000 versions in 1,000 attempts, with 211 faults. Python's memory by quarter was 249.8, 253.2, 257.2 and 257.8 MiB, and the open files 201, 209, 202 and 202. |
 
 `benchmarks.site_bugs` at 9e070b3, with `--seed 20270108`: 88 bugs and 88 restarts caused no abort and no violation.
+
+## Earlier builds of 0.4.0
+
+### The main job
+
+`secagg simulate scenarios/alliance.toml` at 1c43a66d counted every live site, and no attempt aborted. Other work saturated the machine, at a load average of 50 to 160, which lengthens the publications and raises the CPU time.
+
+| | Version 1, a cold start | Version 2 | Version 3, leader killed in the upload | Version 4, leader killed in the reveal | Target |
+| --- | --- | --- | --- | --- | --- |
+| Seconds since the previous version | 399, from its opening | 397 | 407 | 396 | 400 |
+| Seconds from the last upload to the version | 9.6 | 4.4 | 3.3 | 5.2 | 2; 4 with a kill; missed |
+| Core-seconds | 271 | 270 | 279 | 246 | 215, missed |
+| GB from sites; written to files | 38.6; 14.8 | 38.4; 17.4 | 38.1; 18.2 | 37.5; not measured | 38; 20 |
+| Peak Gbps over 10 s, from sites; to sites | 2.5; 2.0 | 2.4; 3.7 | 2.3; 3.5 | 2.3; 1.8 | 2.5 |
+
+The slowest site's download, training and upload alone take about 385 s. It moves 12 bits a parameter down and 21 up, and each bit takes it 10 s.
+Downloads miss their target while most sampled sites have never trained. Versions 1 to 3 also send those sites the model for the next round. The calculated minimum of CPU time is 108 core-seconds, and the three replicas used up to 17 GB of memory, most of it for uploads.
+
+With 2,400 connected sites, three idle replicas use 0.08 to 0.09 cores and exchange 0.9 GB a day (`python -m benchmarks.idle_cost`).
+
+### Against 0.3.0
+
+`scenarios/alliance-unshaped.toml` removes the links' limits and the training time. It ran for two versions with 5% dropouts, and the leader was killed in the second reveal.
+The releases alternated three times on an otherwise idle machine. Cells give the median and the worst run.
+
+| | 0.3.0 | ea29d422 |
+| --- | --- | --- |
+| Seconds of the second round | 45.8, 48.2 | 45.0, 45.1 |
+| Its core-seconds | 264, 281 | 185, 197 |
+| Seconds from the last upload to the version | 1.76, 1.95 | 1.63, 1.73 |
+| The same with the leader killed | 2.47, 3.01 | 2.22, 2.44 |
+| GB of memory | 4.2, 4.4 | 15.7, 15.9 |
+
+Rounds of a tiny model take about 30% longer than with 0.3.0, because an attempt has five more phases, and the ledger adds 20 to 40 ms to a publication (`benchmarks/publication_latency.py`).
+
+### Sums and evaluations
+
+`python -m benchmarks.task_latency` times the whole command five times, with 12 sites and three replicas. These figures are of 71d4dd97, at a load average of 110 to 130.
+
+| Median and worst seconds | 10 values | 100,000 values |
+| --- | --- | --- |
+| `sum` | 3.0, 3.4 | 6.1, 6.2 |
+| `evaluate`, two small models | 2.7, 3.0 | 6.8, 7.5 |
+| `evaluate`, two models of 20M parameters | 10.9, 14.7 | |

@@ -78,3 +78,9 @@ A job's first round has no earlier plan, and may still defer. Using peak rates i
 | `1.3-mbps` | 553, 547, 560 | 11.9 | 20.5 to 21.3 |
 | `1.1-mbps-tolerance-1e-3` | 537, 528, 499 | 9.2 | 16.7 to 17.6 |
 | `tolerance-1e-2` | 250, 266, 251 | 5.3 | 14.2 to 14.6 |
+
+## Bit planes at full size
+
+`scenarios/alliance-degraded.toml` at ebe05c60 ran once, on 12 processors of its own. It counted every live site, and every version was right. The rounds after the first took 500, 490 and 482 s,
+against 512 to 555 s at 98b47d9, before bit planes. Other changes lie between those commits too. The first version took 473 s: its first attempt deferred the uploads after 180 s for one site, and the second took 293 s.
+Publication took 2.3 to 3.1 s, and the replicas used 251 to 308 core-seconds for each publishing attempt.
