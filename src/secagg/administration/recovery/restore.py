@@ -55,6 +55,7 @@ from secagg.protocol import wire
 from secagg.protocol.archive import GroupRanges, list_archived_versions
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.operations import AuditRecord
+from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
 from secagg.protocol.rounds.state import ClusterState, get_roster_key
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import create_directory
@@ -320,7 +321,7 @@ def _create_entries(
     rosters = [first_roster, *(blob for blob in index.rosters if blob in verified.blobs)]
     signed_renewals = select_latest_renewals(index.authority_key, index.signed_renewals, store)
     records = {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
-    records |= _read_own_commands(node) | history.records
+    records |= _read_permanent_records(node) | history.records
     records |= create_aggregator_records(index, signed_renewals)
     commands = (value for key, value in records.items() if key.startswith(AUDIT_PREFIX))
     command_numbers = (wire.decode(value, AuditRecord).sequence_number + 1 for value in commands)
@@ -348,12 +349,12 @@ def _create_entries(
     return [*entries, head]
 
 
-def _read_own_commands(node: NodeDirectory) -> dict[str, bytes]:
-    """Return the command records of every intact entry, also beyond a gap of the chain."""
+def _read_permanent_records(node: NodeDirectory) -> dict[str, bytes]:
+    """Return the commands and the privacy spending of every intact entry, also beyond a gap."""
     ledger = open_node_ledger(node)
     return {
         key: value
         for entry in filter(None, map(ledger.read_entry, ledger.list_ids()))
         for key, value in entry.records.items()
-        if key.startswith(AUDIT_PREFIX)
+        if key.startswith((AUDIT_PREFIX, SPENDING_KEY_PREFIX))
     }

@@ -45,6 +45,8 @@ def create_recovered_state(
     return replace(
         state,
         revealed_sets=sums.revealed_sets,
+        # The lost history may have opened a vector with the changed results.
+        retry=replace(state.retry, accepts_changed_results=False),
         recovery_nonce=recovery_nonce,
         signed_incarnation=b"",
         epoch=_advance_counter(state.epoch, recovery_count),
