@@ -1,3 +1,3 @@
 """The number of this release. pyproject.toml reads it from here."""
 
-SOFTWARE_VERSION = "0.4.0"
+SOFTWARE_VERSION = "0.5.0"

@@ -121,7 +121,7 @@ def test_flipped_bit_in_the_state_is_reported(authority):
             authority.read_state()
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
 def test_state_of_an_earlier_release_is_kept_for_a_return_to_it(tmp_path, format_version):
     path = extract_archive(tmp_path, 1, format_version).authority_path
     expected = (path / "state.bin").read_bytes()

@@ -7,11 +7,14 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import msgspec
+
 from secagg.administration.backups.directory import Backup
 from secagg.administration.backups.history import read_history
 from secagg.administration.directories import FederationDirectory
 from secagg.cluster.migration.single_replica import migrate_single_replica
 from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.storage.files import read_state_file, write_state_file
 from tests.integration.base_case import ALL_SITES
 from tests.integration.deployment import Deployment
 
@@ -33,7 +36,17 @@ def extract_archive(path, replica_count, format_version=1):
         # Debian 12 has Python 3.11.2, whose `extractall` lacks the parameter `filter`.
         archive.extraction_filter = getattr(tarfile, "tar_filter", None)
         archive.extractall(path)
+    for record_path in path.glob("coordinators/*/data/disk-evidence"):
+        _adopt_extracted_files(record_path)
     return FederationDirectory(path)
+
+
+def _adopt_extracted_files(record_path):
+    """An upgrade keeps the disk, so record the new anchor file as format version 4 did."""
+    record = msgspec.msgpack.decode(read_state_file(record_path))
+    status = record_path.with_name("anchor").stat()
+    record["anchor_identity"] = (status.st_ino, status.st_ctime_ns)
+    write_state_file(record_path, msgspec.msgpack.encode(record))
 
 
 def read_backup_manifests(federation):

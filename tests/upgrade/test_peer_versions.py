@@ -19,7 +19,7 @@ from tests.support.replica_group import wait_until
 
 @pytest.mark.parametrize(
     ("format_version", "expected_host"),
-    [(1, "replica-1"), (2, "replica-1"), (3, "replica-1"), (5, "this machine")],
+    [*((version, "replica-1") for version in (1, 2, 3, 4)), (6, "this machine")],
 )
 def test_message_of_another_version_names_the_host_to_upgrade(format_version, expected_host):
     with pytest.raises(FormatVersionError, match=f"upgrade secagg on {expected_host}"):
@@ -57,7 +57,7 @@ def test_site_of_version_1_gets_a_document_that_it_refuses(extract_federation):
         deployment.get_status()
         frames = asyncio.run(exchange_first_frames(deployment.get_site_directory("site-1")))
 
-        assert (frames[0].type, frames[0].data[0]) == (aiohttp.WSMsgType.BINARY, 4)
+        assert (frames[0].type, frames[0].data[0]) == (aiohttp.WSMsgType.BINARY, 5)
         wait_until(
             lambda: "upgrade secagg on site-1" in deployment.cluster.read_logs(), "the node warns"
         )

@@ -8,6 +8,7 @@ import sqlite3
 import msgspec
 import pytest
 
+from secagg import Client
 from secagg.administration.provisioning.enrollment import Invitation
 from secagg.administration.queries.watermark import accept_lost_versions
 from secagg.administration.recovery.restore import restore_backup
@@ -18,11 +19,12 @@ from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.wire import encode, pack_indexes
+from tests.integration import test_jobs
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.support.commands import read_error_output, read_json_output, run_command
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
 @pytest.mark.parametrize("replica_count", [1, 3])
 def test_federation_verifies_and_trains_on(extract_federation, replica_count, format_version):
     with extract_federation(replica_count, format_version) as deployment:
@@ -44,7 +46,7 @@ def test_federation_verifies_and_trains_on(extract_federation, replica_count, fo
         run_command("restore", path / "backup", "--dry-run")
 
 
-@pytest.mark.parametrize("format_version", [2, 3])
+@pytest.mark.parametrize("format_version", [2, 3, 4])
 def test_commands_and_credentials_are_retained(extract_federation, format_version):
     with extract_federation(1, format_version) as deployment:
         path = deployment.path
@@ -57,7 +59,7 @@ def test_commands_and_credentials_are_retained(extract_federation, format_versio
         assert "revoked" in read_error_output("pause", path / "operators" / "bob")
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
 @pytest.mark.parametrize("replica_count", [1, 3])
 def test_backup_restores_verifies_and_trains_on(extract_federation, replica_count, format_version):
     """The other replicas still have their released stores, with later versions."""
@@ -81,6 +83,28 @@ def test_backup_restores_verifies_and_trains_on(extract_federation, replica_coun
         deployment.start_training()
         assert_version(deployment, 37, ALL_SITES)
         assert read_json_output("model", "verify", path)["model_count"] == 38
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_jobs_tags_and_tasks_are_retained(extract_federation, replica_count):
+    with extract_federation(replica_count, 4) as deployment:
+        path = deployment.path
+        assert test_jobs.list_head_versions(deployment) == {"default": 40, "second": 2}
+        records = deployment.call_client(lambda client: client.select_job("second").list_attempts())
+        assert [item.abort_reason for item in records] == [None, None, AbortReason.UPGRADED]
+        assert Client(path).get_version(tag="production").version == 20
+        for job, expected_version in (("default", 20), ("second", 2)):
+            [evaluation] = read_json_output("evaluations", path, "--job", job)
+            [model] = evaluation["models"]
+            assert (model["version"], model["metrics"]["error"]) == (expected_version, 0.3)
+        tasks = read_json_output("task", "list", path)
+        [task_id] = [item["task_id"] for item in tasks if item["name"] == "statistics"]
+        assert str(4 * 2**55 + 10) in run_command("task", "get", path, task_id).stdout
+
+        test_jobs.start_sites(deployment)
+        test_jobs.train_jobs(deployment, {"second": 3})
+
+        assert read_json_output("model", "verify", path, "--job", "second")["model_count"] == 4
 
 
 @pytest.mark.parametrize("format_version", [1, 2])

@@ -1,5 +1,6 @@
 """Writes the archives beside this file. Run it from a checkout of the release, which is commit
-6529021 for format version 1, e3df128 for version 2 and 3f62261 for version 3:
+6529021 for format version 1, e3df128 for version 2, 3f62261 for version 3 and 77a4df36 for
+version 4:
 
     PYTHONPATH=. python PATH/write_fixtures.py
 
@@ -7,6 +8,8 @@ Each archive is a federation that was killed while the committee revealed shares
 It also holds a backup of version 36. Its keys protect nothing. From format version 2 on, it has a
 trainer configuration, a revert, named operators, a revocation and renewed certificates. From
 format version 3 on, one attempt on version 30 aborted after the committee began to open its sum.
+From format version 4 on, it has a tag, a sum, an evaluation, and the job `second`, which is at
+version 2 with a scheduled evaluation and was killed in the same phase.
 """
 
 import importlib
@@ -19,7 +22,6 @@ from unittest import mock
 
 import numpy as np
 
-from secagg.administration import nodes
 from secagg.cli.main import app
 from secagg.identity import issuance
 from secagg.protocol.wire import FORMAT_VERSION
@@ -34,6 +36,7 @@ FIRST_PORT_BY_REPLICA_COUNT = {1: 7210 + 100 * FORMAT_VERSION, 3: 7220 + 100 * F
 PORT_MODULE = (
     "secagg.transport.loopback_ports" if FORMAT_VERSION >= 3 else "secagg.administration.ports"
 )
+NODE_MODULE = f"secagg.administration{'.authority' * (FORMAT_VERSION >= 4)}.nodes"
 MODEL = {
     "weight": np.zeros(64, np.float32),
     "half": np.linspace(-1, 1, 6).astype(np.float16),
@@ -50,7 +53,9 @@ def store_records_of_format_2(deployment):
     path = deployment.path
     deployment.wait_for_version(20)
     run_command("config", "set", path, "learning_rate=0.5", "epochs=2")
-    run_command("model", "revert", path, "--to", 18)
+    run_command(
+        "model", "revert", path, "--to", 18, *["--accept-disclosure"] * (FORMAT_VERSION >= 4)
+    )
     for name in ("alice", "bob"):
         run_in_process("authority", "add-operator", path, name)
     run_command("authority", "revoke", path, "--operator", "bob")
@@ -90,6 +95,47 @@ def store_records_of_format_3(deployment):
     deployment.change_settings(round_seconds=120)
 
 
+def store_records_of_format_4(deployment):
+    from tests.integration import test_jobs
+
+    path, functions = deployment.path, "tests.integration.task_functions"
+    deployment.stop_sites(*deployment.site_ids)
+    test_jobs.create_job(deployment)
+    for site_id in deployment.site_ids:
+        deployment.start_site_process(
+            site_id,
+            f"--job=second={test_jobs.TRAINERS}:train",
+            f"--task=statistics={functions}:get_statistics",
+            f"--evaluator={functions}:evaluate",
+        )
+    run_command("settings", "set", path, "--job", "second", "evaluate_every=2")
+    test_jobs.train_jobs(deployment, {"second": 2})
+    wait_until(lambda: "error" in run_command("evaluations", path, "--job", "second").stdout, "")
+    run_command("model", "tag", path, "production", 20)
+    run_command("sum", path, "--task", "statistics")
+    run_command("evaluate", path, "--version", "production")
+
+
+def open_attempts_of_both_jobs(deployment):
+    from secagg.site.agent import SiteAgent
+    from secagg.site.job_agent import SiteJob
+    from secagg.site.training import TrainerRunner
+    from tests.integration import base_case, test_jobs
+    from tests.integration.deployment import SiteThread
+
+    deployment.stop_sites(*deployment.site_ids)
+    deployment.wait_for_connected_sites(0)
+    gates = []
+    for site_id in deployment.site_ids:
+        agent = SiteAgent(deployment.get_site_directory(site_id), None)
+        for job in ("default", "second"):
+            gates.append(Gate("reveal"))
+            agent.add_job(SiteJob(job, TrainerRunner(base_case.train).produce_update, gates[-1]))
+        deployment.threads[site_id] = SiteThread(agent.run())
+    test_jobs.resume_job(deployment, "second", 3)
+    return gates
+
+
 @mock.patch.object(issuance, "CA_LIFETIME", LIFETIME)
 @mock.patch.object(
     issuance.CertificateAuthority.issue_certificate, "__defaults__", (None, LIFETIME)
@@ -102,7 +148,7 @@ def write_federation(path, replica_count):
 
     with (
         mock.patch.object(importlib.import_module(PORT_MODULE), "allocate_ports", allocate_ports),
-        mock.patch.object(nodes, "allocate_ports", allocate_ports),
+        mock.patch.object(importlib.import_module(NODE_MODULE), "allocate_ports", allocate_ports),
     ):
         deployment = Deployment(path, model=MODEL, replica_count=replica_count, max_versions=36)
     with deployment:
@@ -114,12 +160,19 @@ def write_federation(path, replica_count):
             store_records_of_format_2(deployment)
             if FORMAT_VERSION >= 3:
                 store_records_of_format_3(deployment)
+            if FORMAT_VERSION >= 4:
+                deployment.change_settings(max_versions=31)
+                deployment.wait_for_version(31)
+                store_records_of_format_4(deployment)
             deployment.change_settings(max_versions=36)
         deployment.wait_for_version(36)
         run_command("backup", path, path / "backup")
         deployment.change_settings(max_versions=40)
         deployment.wait_for_version(40)
-        gates = restart_sites(deployment, lambda: Gate("reveal"))
+        if FORMAT_VERSION >= 4:
+            gates = open_attempts_of_both_jobs(deployment)
+        else:
+            gates = restart_sites(deployment, lambda: Gate("reveal"))
         deployment.change_settings(max_versions=41)
         wait_until(lambda: all(gate.has_reached_step.is_set() for gate in gates), "phase reveal")
         for name in deployment.cluster.nodes:

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from secagg.errors import FormatVersionError, ProtocolError
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 DIGEST_BYTES = 32
 _PARALLEL_HASH_BYTES = 16 * 2**20
 

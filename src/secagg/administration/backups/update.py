@@ -35,6 +35,7 @@ from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.rounds.state import ClusterState, get_roster_key
+from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.signed_base import verify_base
 from secagg.protocol.wire import BlobRef, BytesLike
 from secagg.storage.blobs import BlobStore
@@ -124,7 +125,7 @@ class _BackupRun:
         entry, is_from_leader = await self._select_entry(
             heads[DEFAULT_JOB], leader_name, stored_entry
         )
-        federation = wire.decode(entry.state, ClusterState)
+        federation = upgrade_state(entry.state).state
         verify_policy(config.authority_key, federation.signed_policy, federation.job)
         signed_renewals = await self._copy_renewals(federation.renewals)
         chain_copy = ChainCopy(client, self._backup, self._is_full)
@@ -190,7 +191,7 @@ class _BackupRun:
         if not self._previous or (job := self._backup.job) == DEFAULT_JOB:
             return
         entry = await self._client.select_job(DEFAULT_JOB).get_released_entry(0, None)
-        if job not in wire.decode(entry.state, ClusterState).job_names:
+        if job not in upgrade_state(entry.state).state.job_names:
             raise ConfigurationError(
                 f"{self._backup.path} holds versions 0 to {self._previous.head_version} of "
                 f"job={job!r}, which the cluster has discarded. Keep this backup, because it can "
@@ -273,7 +274,7 @@ class _BackupRun:
         if self._previous:
             version, digest = self._previous.head_version, self._previous.head_digest
         elif entry and entry.job_id == self._backup.job:
-            state = wire.decode(entry.state, ClusterState)
+            state = upgrade_state(entry.state).state
             version, digest = state.head_manifest.version, state.head_digest
         elif items := self._backup.scan_manifest_files():
             version, digest = len(items) - 1, items[-1].digest

@@ -47,7 +47,7 @@ from secagg.protocol.operations import (
     OperatorCommand,
 )
 from secagg.protocol.privacy.spending import SpendingRecord
-from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.tags import Tag, TagList, describe_unknown_tag, parse_tag_name
 from secagg.protocol.vector.model import Model
@@ -318,7 +318,7 @@ class ClusterClient:
         async def ask_replica(endpoint: Endpoint) -> None:
             body = await self._get_body(endpoint, "/v1/ledger", {"limit": 1})
             entry = _parse_entries(body, None)[0]
-            version = wire.decode(entry.state, ClusterState).head_manifest.version
+            version = upgrade_state(entry.state).state.head_manifest.version
             if entry.job_id == self.job and version < min_version:
                 raise UnavailableError(
                     f"{endpoint.name} has released version {version}, expected {min_version}"

@@ -49,7 +49,7 @@ from secagg.protocol.jobs import DEFAULT_JOB, describe_unknown_job
 from secagg.protocol.operations import AuditPage, AuditRecord, ClusterStatus, OperatorCommand
 from secagg.protocol.rounds.joint_draw import JointDraw
 from secagg.protocol.rounds.state import Checkpoint, get_audit_key
-from secagg.protocol.rounds.transitions import claim_leadership
+from secagg.protocol.rounds.transitions import Proposal, claim_leadership
 from secagg.protocol.rounds.view import StateView, describe_missing_model
 from secagg.protocol.verdict import Verdict, create_stalled_job_problem
 from secagg.protocol.wire import decode
@@ -353,6 +353,10 @@ class Leadership:
             self._hub.set_state(job, other_record.encoded)
         self._hub.set_epoch(term.federation.epoch)
         self._hub.begin_takeover(self._services.peers)
+        for other_record in records.values():
+            if other_record.upgrade_records:
+                upgrade = Proposal(other_record.state, records=other_record.upgrade_records)
+                await term.commit_proposal(upgrade, self._links.clock.get_time())
         await self._aggregators.load_records(writer)
         self._term = term
         self._tasks = TaskService(self._services, term, self._list_present_sites)

@@ -21,8 +21,8 @@ from secagg.protocol.wire import (
 )
 
 
-class _Descriptor(Document, frozen=True):
-    kind: str
+class _Descriptor(Document, frozen=True, kw_only=True):
+    kind: str = "main"
     base_version: int
     sample: bytes
 
@@ -84,5 +84,5 @@ def upgrade_state(data: bytes) -> Proposal:
             abort_count=state.abort_count + 1,
             revealed_sets=revealed_sets,
         ),
-        records={get_attempt_key(record.attempt): encode(record)},
+        records={get_attempt_key(record.attempt, state.job): encode(record)},
     )

@@ -14,6 +14,8 @@ from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import Document, encode
 
+_FINGERPRINT_FORMAT_VERSION = 4
+"""Fixed, so that an unchanged result keeps its stored fingerprint in a later release."""
 _FINGERPRINT_VALUE_COUNT = 4096
 MAX_EARLIER_RECORD_COUNT = 256
 MAX_EARLIER_SET_BYTES = 256 * 2**10
@@ -71,7 +73,8 @@ def compute_update_fingerprint(secret: bytes, base: Model, update: Update) -> by
     `secret` has 32 bytes. Without it, the fingerprint confirms no guess of the sample count.
     """
     hasher = blake3(secret, derive_key_context="secagg v1 update-fingerprint")
-    hasher.update(encode([int(update.sample_count), *map(float, update.norms)]))
+    sizes = [int(update.sample_count), *map(float, update.norms)]
+    hasher.update(encode(sizes, _FINGERPRINT_FORMAT_VERSION))
     for segment in base.iterate_segments(0, min(base.parameter_count, _FINGERPRINT_VALUE_COUNT)):
         values = np.empty(segment.size)
         update.read_segment(segment, values)
