@@ -16,6 +16,7 @@ from secagg.adapters.state_summary import summarize_state
 from secagg.errors import SecaggError
 from secagg.site.processes.trainer_host import require_finite_model
 from secagg.site.trainers.state_generations import StateGenerations
+from secagg.site.trainers.state_store import StateStore
 from tests.support.commands import read_json_output, run_command
 from tests.support.extras import import_extra
 from tests.support.site_runs import run_sites, run_small_cluster
@@ -257,18 +258,18 @@ def test_state_may_cache_records_with_missing_values():
 
 
 def run_site_call(app, directory, version=0):
-    """Return whether the call succeeds. Otherwise undo it, as `site run` does."""
-    generations = StateGenerations(directory / "data")
-    generations.trainer_directory.mkdir(parents=True, exist_ok=True)
-    generations.begin_call(version)
-    context = TrainContext("site-1", version, 0.0, generations.trainer_directory)
+    """Return whether the call succeeds. Only then commit its state, as `site run` does."""
+    store = StateStore(directory / "data")
+    store.generations.trainer_directory.mkdir(parents=True, exist_ok=True)
+    store.recover_state()
+    view, _ = store.begin_call(version)
+    context = TrainContext("site-1", version, 0.0, view.data_directory, state_view=view)
     try:
         result = adapter.create_trainer(app)({"parameter_0000": np.ones(1)}, context)
         require_finite_model(result.model)
     except (SecaggError, OSError):
-        generations.undo_call()
         return False
-    generations.end_call()
+    store.commit_call()
     return True
 
 

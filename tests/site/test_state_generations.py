@@ -1,5 +1,8 @@
+import contextlib
 import errno
+import functools
 import itertools
+import os
 import random
 import shutil
 from types import SimpleNamespace
@@ -8,8 +11,11 @@ from unittest import mock
 import pytest
 
 from secagg import TrainContext, load_state, save_state
+from secagg.errors import ConfigurationError
+from secagg.site.trainer_state import CUSTOM_STATE_NAME, STATE_FILE_NAMES, StateFile
 from secagg.site.trainers import state_generations
-from secagg.site.trainers.state_generations import MAX_GENERATION_COUNT, StateGenerations
+from secagg.site.trainers.state_generations import MAX_GENERATION_COUNT
+from secagg.site.trainers.state_store import StateStore
 
 
 @pytest.fixture(autouse=True)
@@ -17,22 +23,47 @@ def skip_fsync(monkeypatch):
     monkeypatch.setattr("os.fsync", lambda _: None)
 
 
-def create_site(path):
-    (path / "trainer").mkdir(exist_ok=True)
-    return StateGenerations(path), TrainContext("site", 0, 0.0, path / "trainer")
+class Agent:
+    """Drives a `StateStore` as one agent process does."""
+
+    def __init__(self, path):
+        (path / "trainer").mkdir(exist_ok=True)
+        self.store = StateStore(path)
+        self.store.recover_state()
+        self.generations = self.store.generations
+        self.previous_call_failed = False
+
+    def begin_call(self, version=0):
+        view, self.previous_call_failed = self.store.begin_call(version)
+        return create_context(view)
+
+    def read_state(self):
+        """Return what a task reads, which must also be what `load_model` reads."""
+        view = self.store.create_snapshot()
+        state = load_state(create_context(view))
+        shutil.rmtree(view.directory)
+        assert state == read_directory(view.data_directory)
+        return state
+
+
+def create_context(view):
+    return TrainContext("site", 0, 0.0, view.data_directory, state_view=view)
+
+
+def read_directory(path):
+    return load_state(TrainContext("site", 0, 0.0, path))
 
 
 def read_generation(generation):
-    return load_state(TrainContext("site", 0, 0.0, generation.path))
+    return read_directory(generation.path)
 
 
 def run_calls(path, call_count):
-    generations, context = create_site(path)
+    agent = Agent(path)
     for version in range(call_count):
-        generations.begin_call(version)
-        save_state(context, b"%08d" % version)
-        generations.end_call()
-    return [generation.number for generation in generations.list_generations()]
+        save_state(agent.begin_call(version), b"%08d" % version)
+        agent.store.commit_call()
+    return [generation.number for generation in agent.generations.list_generations()]
 
 
 @pytest.mark.parametrize("has_hard_links", [True, False])
@@ -41,71 +72,223 @@ def test_state_is_that_of_the_last_success_or_restore(seed, has_hard_links, tmp_
     if not has_hard_links:
         monkeypatch.setattr("os.link", mock.Mock(side_effect=OSError(errno.EXDEV, "")))
     generator = random.Random(seed)
-    generations, context = create_site(tmp_path)
-    (own_path := context.data_directory / "own-state.bin").touch()
+    agent = Agent(tmp_path)
+    (own_path := tmp_path / "trainer" / "own-state.bin").touch()
     expected, accepted_states, has_failed = None, set(), False
     for version in range(40):
-        step = generator.choice(
-            ["success", "success", "unchanged", "failure", "restart", "restore"]
-        )
-        if step == "restart":
-            generations, _ = create_site(tmp_path)
-        elif step == "restore":
-            generation = generator.choice([None, *generations.list_generations()])
-            expected = generation and read_generation(generation)
-            generations.restore_generation(generation)
+        step = generator.choice(["call", "call", "call", "unchanged", "restart", "restore"])
+        if step in ("restart", "restore"):
+            agent = Agent(tmp_path)
+            if step == "restore":
+                generation = generator.choice([None, *agent.generations.list_generations()])
+                expected = generation and read_generation(generation)
+                agent.generations.restore_generation(generation)
         else:
-            assert generations.begin_call(version) == has_failed
-            if step != "unchanged":
+            context = agent.begin_call(version)
+            assert (agent.previous_call_failed, load_state(context)) == (has_failed, expected)
+            if step == "call":
                 save_state(context, b"%d" % version)
-            if has_failed := step == "failure":
-                generations.undo_call()
+                assert load_state(context) == b"%d" % version
+            state, has_failed = load_state(context), True
+            assert agent.read_state() == expected
+            verdicts = ["return"] * generator.randrange(2)
+            verdicts += generator.choices(["upload", "outlier"], k=generator.randrange(4))
+            for verdict in verdicts:
+                has_failed = verdict == "outlier"
+                if verdict == "upload":
+                    agent.store.commit_call()
+                else:
+                    agent.store.record_outcome(has_succeeded=not has_failed)
+                assert agent.read_state() == (state if verdict == "upload" else expected)
+            if generator.randrange(2):
+                agent.store.end_call()
             else:
-                generations.end_call()
-            if step == "success":
-                accepted_states.add(expected := b"%d" % version)
-        assert load_state(context) == expected
-        retained_states = {*map(read_generation, generations.list_generations()), expected}
-        assert retained_states - {None} == accepted_states
-        assert not list(tmp_path.rglob("*.tmp")) and own_path.exists()
+                agent = Agent(tmp_path)
+            if not has_failed:
+                accepted_states.add(expected := state)
+        assert agent.read_state() == expected
+        retained_states = {*map(read_generation, agent.generations.list_generations()), expected}
+        assert retained_states - {None} == accepted_states - {None}
+        assert list((tmp_path / "trainer").glob(".*")) == [] and own_path.exists()
+        assert len(list(tmp_path.glob("generations/pending-*"))) <= 1
 
 
 @pytest.mark.parametrize("call_count", [0, 3])
-def test_next_agent_undoes_each_interrupted_call(call_count, tmp_path):
+def test_next_agent_discards_each_interrupted_call(call_count, tmp_path):
     run_calls(tmp_path, call_count)
-    expected = load_state(create_site(tmp_path)[1])
+    expected = read_directory(tmp_path / "trainer")
     for restart_count in range(4):
-        generations, context = create_site(tmp_path)
-        assert generations.begin_call(call_count) == (restart_count > 0)
-        assert load_state(context) == expected
+        agent = Agent(tmp_path)
+        assert agent.read_state() == expected
+        context = agent.begin_call(call_count)
+        assert (agent.previous_call_failed, load_state(context)) == (restart_count > 0, expected)
         save_state(context, b"diverged %d" % restart_count)
 
-    assert len(generations.list_generations()) == call_count
-    copy_context = TrainContext("site", 0, 0.0, tmp_path / "generations" / "interrupted")
-    assert load_state(copy_context) == b"diverged 2"
+    assert len(agent.generations.list_generations()) == max(0, call_count - 1)
 
 
-def test_restore_outlasts_an_interrupted_call(tmp_path):
+@pytest.mark.parametrize("call_count", [0, 1])
+def test_call_that_release_0_4_left_open_is_undone_at_the_start(call_count, tmp_path):
+    run_calls(tmp_path, 2 * call_count)
+    (tmp_path / "generations").mkdir(exist_ok=True)
+    (tmp_path / "generations" / f"open-call-{call_count}").touch()
+    save_state(TrainContext("site", 0, 0.0, tmp_path / "trainer"), b"diverged")
+
+    agent = Agent(tmp_path)
+
+    assert agent.read_state() == (b"00000000" if call_count else None)
+    assert read_directory(tmp_path / "generations" / "interrupted") == b"diverged"
+    agent.begin_call()
+    assert agent.previous_call_failed
+
+
+def test_restore_outlasts_a_call_that_is_still_running(tmp_path):
     run_calls(tmp_path, 3)
-    create_site(tmp_path)[0].begin_call(3)
-    generations, context = create_site(tmp_path)
+    old_context = Agent(tmp_path).begin_call(3)
+    generations = Agent(tmp_path).generations
     generations.restore_generation(generations.list_generations()[0])
 
-    create_site(tmp_path)[0].begin_call(3)
+    with pytest.raises(ConfigurationError, match="a call that has ended"):
+        save_state(old_context, b"late")
+
+    assert load_state(Agent(tmp_path).begin_call(3)) == b"00000000"
+
+
+@pytest.mark.parametrize("is_disk_writable", [True, False])
+def test_late_write_of_a_failed_call_reaches_no_reader(is_disk_writable, tmp_path, monkeypatch):
+    run_calls(tmp_path, 1)
+    agent = Agent(tmp_path)
+    save_state(failed_context := agent.begin_call(), b"failed")
+    with monkeypatch.context() as patch:
+        for name in () if is_disk_writable else ("unlink", "rmdir", "mkdir", "rename", "replace"):
+            patch.setattr(os, name, mock.Mock(side_effect=OSError(errno.EROFS, "")))
+        agent.store.end_call()
+    context = agent.begin_call()
+
+    with contextlib.suppress(ConfigurationError):
+        save_state(failed_context, b"late")
 
     assert load_state(context) == b"00000000"
+    agent.store.commit_call()
+    assert agent.read_state() == Agent(tmp_path).read_state() == b"00000000"
+
+
+def test_context_of_a_successful_call_still_saves(tmp_path):
+    agent = Agent(tmp_path)
+    first_context = agent.begin_call()
+    agent.store.commit_call()
+    save_state(first_context, b"from a thread")
+    assert load_state(agent.begin_call()) == b"from a thread"
+    agent.store.commit_call()
+    agent.store.end_call()
+
+    save_state(first_context, b"at exit")
+
+    assert Agent(tmp_path).read_state() == b"at exit"
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_reverted", [False, True])
+def test_disk_error_at_any_step_leaves_one_whole_state(is_reverted, is_restarted, tmp_path):
+    def run_with_error(path, error_index):
+        """Return whether the operation reached the error, after which every change fails."""
+        agent, counter = Agent(path), itertools.count()
+        for data in (b"old", b"new"):
+            context = agent.begin_call()
+            for name in STATE_FILE_NAMES:
+                StateFile(name).write_state(context, data)
+            agent.store.record_outcome(has_succeeded=True)
+            if data == b"old" or is_reverted:
+                agent.store.commit_call()
+
+        def call_or_fail(function, *arguments, **options):
+            if next(counter) >= error_index:
+                raise OSError(errno.EIO, "")
+            return function(*arguments, **options)
+
+        with pytest.MonkeyPatch.context() as patch, contextlib.suppress(OSError):
+            for name in ("link", "unlink", "mkdir", "rename", "replace", "fsync"):
+                patch.setattr(os, name, functools.partial(call_or_fail, getattr(os, name)))
+            if is_reverted:
+                agent.store.record_outcome(has_succeeded=False)
+            else:
+                agent.store.commit_call()
+        context = (Agent(path) if is_restarted else agent).begin_call()
+        [state] = {StateFile(name).read_state(context) for name in STATE_FILE_NAMES}
+        if not (is_reverted and is_restarted):  # The disk may have no record of the rejection.
+            assert state == (b"old" if is_reverted else b"new")
+        return next(counter) > error_index
+
+    for error_index in itertools.count():
+        (path := tmp_path / str(error_index)).mkdir()
+        if not run_with_error(path, error_index):
+            break
+    assert error_index > 10
+
+
+def test_full_volume_discards_an_uncounted_state_and_permits_the_next_call(tmp_path, monkeypatch):
+    run_calls(tmp_path, 1)
+    agent = Agent(tmp_path)
+    save_state(agent.begin_call(), b"new")
+    monkeypatch.setattr("os.link", mock.Mock(side_effect=OSError(errno.EXDEV, "")))
+    monkeypatch.setattr("shutil.copy2", mock.Mock(side_effect=OSError(errno.ENOSPC, "full")))
+
+    with pytest.raises(OSError, match="full"):
+        agent.store.commit_call()
+
+    assert (load_state(agent.begin_call()), agent.previous_call_failed) == (b"00000000", True)
+
+
+def test_snapshot_outlasts_a_commit(tmp_path):
+    agent, snapshots = Agent(tmp_path), []
+    for data in (b"1", b"2"):
+        snapshots.append(create_context(agent.store.create_snapshot()))
+        save_state(agent.begin_call(), data)
+        agent.store.commit_call()
+
+    assert [load_state(context) for context in snapshots] == [None, b"1"]
+
+
+@pytest.mark.parametrize("last_step", ["restore", "failure", "other_file", "release_0_4"])
+def test_writing_into_the_state_file_changes_no_generation(last_step, tmp_path):
+    run_calls(tmp_path, 3)
+    agent, state_path = Agent(tmp_path), tmp_path / "trainer" / CUSTOM_STATE_NAME
+    if last_step == "restore":
+        agent.generations.restore_generation(agent.generations.list_generations()[0])
+    elif last_step == "release_0_4":
+        state_path.unlink()
+        state_path.hardlink_to(tmp_path / "generations" / "1" / CUSTOM_STATE_NAME)
+        Agent(tmp_path)
+    else:
+        name = CUSTOM_STATE_NAME if last_step == "failure" else STATE_FILE_NAMES[0]
+        StateFile(name).write_state(agent.begin_call(), b"new")
+        agent.store.commit_call()
+        agent.store.record_outcome(has_succeeded=last_step != "failure")
+    expected = list(map(read_generation, agent.generations.list_generations()))
+
+    state_path.write_bytes(b"backup")
+
+    assert list(map(read_generation, agent.generations.list_generations())) == expected
 
 
 def test_failed_and_unchanged_calls_add_no_generation(tmp_path):
     run_calls(tmp_path, 3)
-    generations, context = create_site(tmp_path)
+    agent = Agent(tmp_path)
     for version in range(100):
-        generations.begin_call(version)
+        context = agent.begin_call(version)
         save_state(context, b"failed" if version % 2 else load_state(context))
-        if version % 2:
-            generations.undo_call()
+        agent.store.record_outcome(has_succeeded=not version % 2)
 
-    assert [item.number for item in generations.list_generations()] == [1, 2, 3]
+    assert [item.number for item in agent.generations.list_generations()] == [1, 2]
+    assert agent.read_state() == b"00000002"
+
+
+def test_generation_that_cannot_be_deleted_blocks_no_commit(tmp_path, monkeypatch):
+    """Root may own it after a restore by release 0.4.0."""
+    monkeypatch.setattr(shutil, "rmtree", lambda *_, **__: None)
+    (tmp_path / "generations" / "staging").mkdir(parents=True)
+
+    assert run_calls(tmp_path, MAX_GENERATION_COUNT + 5)[-1] == MAX_GENERATION_COUNT + 4
 
 
 def test_older_generations_get_sparser(tmp_path):

@@ -12,7 +12,7 @@ from secagg import TrainContext
 from secagg.site.processes.trainer_child import TrainerChild
 from secagg.site.processes.trainer_client import TrainerClient
 from secagg.site.processes.trainer_options import TrainerCommand
-from secagg.site.trainers.state_generations import StateGenerations
+from secagg.site.trainers.state_store import StateStore
 from secagg.site.training import TrainerError
 from tests.integration.deployment import REPOSITORY_PATH
 from tests.integration.test_trainer_restarts import TRAINER_MODULE, list_events
@@ -51,7 +51,7 @@ def test_standby_starts_only_if_slow_replacements_fail_too(
     async def script():
         async with child.start() as process:
             child._import_seconds = import_seconds
-            client = TrainerClient(process, lambda: 600, StateGenerations(tmp_path))
+            client = TrainerClient(process, lambda: 600, StateStore(tmp_path))
             *failing_contexts, context = (
                 TrainContext("site-1", version, 1e12, trainer_directory)
                 for version in range(failure_count + 1)

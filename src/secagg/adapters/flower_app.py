@@ -95,7 +95,7 @@ def create_app_trainer(
 
     def train(model: dict[str, NDArray[Any]], context: TrainContext) -> TrainResult:
         base = convert_to_arrays(model)
-        state = CallState(state_file, context.data_directory)
+        state = CallState(state_file, context)
         values = create_round_config(caller.round_keys, config, context)
         content, new_state = caller.call_app("train", base, values, state.records, context)
         read_reply = _read_fit_reply if uses_client_fn else _read_train_reply
@@ -122,7 +122,7 @@ def create_app_evaluator(
     caller = _AppCaller(app_or_client_fn, run_config, node_config)
 
     def evaluate(model: dict[str, NDArray[Any]], context: TrainContext) -> dict[str, Any]:
-        state = CallState(StateFile(FLOWER_STATE_NAME), context.data_directory).records
+        state = CallState(StateFile(FLOWER_STATE_NAME), context).records
         values = create_evaluation_config(caller.round_keys, config, context)
         content, _ = caller.call_app("evaluate", convert_to_arrays(model), values, state, context)
         if not caller.uses_client_fn:

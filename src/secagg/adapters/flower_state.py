@@ -5,7 +5,6 @@ with missing values, so it is saved. If it was a divergence, an earlier generati
 """
 
 import logging
-from pathlib import Path
 from typing import cast
 
 from flwr.app import RecordDict
@@ -16,6 +15,7 @@ from secagg.adapters.divergence import ValueCounts, count_array_values, require_
 from secagg.adapters.flower_values import Arrays
 from secagg.site.processes.trainer_host import require_finite_model
 from secagg.site.trainer_state import StateFile
+from secagg.site.training import TrainContext
 
 logger = logging.getLogger(__name__)
 
@@ -27,13 +27,14 @@ _FALLBACK_FILE_NAME = "flower-state.fallback.bin"
 class CallState:
     """`records` is the state that one call starts from."""
 
-    def __init__(self, file: StateFile, directory: Path | None) -> None:
+    def __init__(self, file: StateFile, context: TrainContext) -> None:
         self._file = file
-        self._directory = directory
-        self._saved_data = file.read_state(directory) or b""
+        self._context = context
+        self._saved_data = file.read_state(context) or b""
         self.records = _parse_state(self._saved_data)
         if (fallback := self.records.config_records.get(_FALLBACK_KEY)) is not None:
-            StateFile(_FALLBACK_FILE_NAME).write_state(directory, cast(bytes, fallback["state"]))
+            data = cast(bytes, fallback["state"])
+            StateFile(_FALLBACK_FILE_NAME).write_state(context.data_directory, data)
             logger.warning(
                 "Context.state gained NaN or infinity in the last successful call; if calls fail, "
                 "stop the site and replace flower-state.bin with the earlier state in %s",
@@ -52,7 +53,7 @@ class CallState:
             is_diverged = new.nan_count == new.size or new.infinity_count > old.infinity_count
             if old.size == new.size and is_diverged:
                 require_no_divergence(before, {name: new})
-        self._file.write_state(self._directory, data)
+        self._file.write_state(self._context, data)
 
 
 def count_saved_values(data: bytes) -> dict[str, ValueCounts]:

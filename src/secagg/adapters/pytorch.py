@@ -56,7 +56,7 @@ def create_trainer(
         frozen.set_expected_values({name: model[name] for name in context.frozen_names}, tensors)
         model = {name: array for name, array in model.items() if name not in context.frozen_names}
         load_tensors(module, tensors, exclude, frozen.list_equal_names(module.state_dict()))
-        start = state.begin_call(context.data_directory, has_failed=has_failed)
+        start = state.begin_call(context, has_failed=has_failed)
         with guard.monitor_call(get_call_outcome(context)):
             sample_count, metrics = _unpack_fit_result(fit(module, context))
             entries = ModuleEntries(module, exclude)
@@ -82,14 +82,16 @@ def create_evaluator(
     """Return an evaluator that loads each model into `module` and calls `evaluate` on it.
 
     `evaluate` runs in evaluation mode and without gradients. The entries that match `exclude` are
-    those that the site's trainer saved last.
+    those that the trainer's last successful call saved.
     """
+
+    state = ExcludedState(module, exclude)
 
     def evaluate_model(model: dict[str, NDArray[Any]], context: TrainContext) -> Mapping[str, Any]:
         tensors = {name: _view_as_tensor(array) for name, array in model.items()}
         load_tensors(module, tensors, exclude)
         if exclude:
-            ExcludedState(module, exclude).restore_entries(context.data_directory)
+            state.load_state(context)
         module.eval()
         with torch.no_grad():
             return evaluate(module, context)

@@ -43,7 +43,15 @@ from secagg.adapters.pytorch_loading import (
     widen_tensor,
 )
 from secagg.errors import ConfigurationError
-from secagg.site.trainer_state import PYTORCH_STATE_NAME, StateFile
+from secagg.site.processes.ranks import is_further_rank
+from secagg.site.trainer_state import (
+    PYTORCH_STATE_NAME,
+    RestartRequiredError,
+    StateFile,
+    StateSource,
+    get_state_directory,
+    get_state_view,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -134,36 +142,22 @@ class ExcludedState:
         self._aliased_names: set[str] = set()
         """Of the tensors that shared memory before any call, as they may after a restart."""
         self._is_restored = False
-        self._directory: Path | None = None
+        self._source: StateSource = None
         self._initial_file: IO[bytes] | None = None
-        """The state before the last `fit`, if the state file lacked some of its entries."""
+        """The entries before the first call, for a state that lacks some of them."""
 
     def _select_tensors(self, names: Iterable[str]) -> dict[str, torch.Tensor]:
         tensors = get_named_tensors(self._module)
         return {name: tensors[name] for name in names if name in tensors}
 
-    def begin_call(self, directory: Path | None, *, has_failed: bool) -> CallStart:
-        """Load the saved entries in the first call, and if the last `fit` `has_failed`."""
+    def begin_call(self, source: StateSource, *, has_failed: bool) -> CallStart:
+        """Load the saved entries if the last `fit` `has_failed`, or if the module has others."""
         entries = ModuleEntries(self._module, self._exclude).excluded
         self._aliased_names |= list_aliased_names(self._select_tensors(entries))
-        if self._initial_file is not None and not has_failed:
-            self._initial_file.close()
-            self._initial_file = None
-        is_same_site = self._is_restored and directory == self._directory
-        if (entries or self._dynamic_tensors) and (has_failed or not is_same_site):
-            self._is_restored = False
-            if self._initial_file is not None:
-                self._initial_file.seek(0)
-                self._load_entries(directory, self._initial_file.read())
-            saved_names = self.restore_entries(directory)
+        if (entries or self._dynamic_tensors) and (has_failed or not self._holds_state(source)):
+            self.load_state(source)
             entries = ModuleEntries(self._module, self._exclude).excluded
-            if saved_names != entries.keys() and self._initial_file is None:
-                file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115 - it outlives the call
-                weakref.finalize(self, file.close)
-                torch.save(self._collect_state(entries), file)
-                self._initial_file = file
-        self._is_restored = True
-        self._directory = directory
+        self._source = source
         return CallStart(
             _summarize_entries(entries),
             self._list_registrations(entries.keys(), ()),
@@ -172,6 +166,58 @@ class ExcludedState:
             list_computed_names(self._module),
             set(entries),
         )
+
+    def _holds_state(self, source: StateSource) -> bool:
+        """A script may reuse the module for another job or site, or after `site state restore`."""
+        if not self._is_restored or get_state_directory(source) != get_state_directory(
+            self._source
+        ):
+            return False
+        if is_further_rank():  # It writes no file, but each agent's calls have a view of their own.
+            return get_state_view(source) == get_state_view(self._source)
+        return self._file.read_digest(source) == self._file.last_digest
+
+    def load_state(self, source: StateSource) -> None:
+        """Give each entry its saved value, or its initial one if the state has none."""
+        directory = get_state_directory(source)
+        self._is_restored = False
+        data = self._file.read_state(source)
+        saved = OrderedDict() if data is None else _load_bytes(data)
+        is_first_load = self._initial_file is None
+        if is_first_load:
+            entries = ModuleEntries(self._module, self._exclude).excluded
+            file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115 - it outlives the call
+            weakref.finalize(self, file.close)
+            torch.save(self._collect_state(entries), file)
+            self._initial_file = file
+        elif isinstance(saved, OrderedDict):
+            _require_same_layout(self._dynamic_tensors.keys() - saved.get(_DYNAMIC_KEY, {}).keys())
+        if data is not None:
+            del data
+            self._load_entries(directory, saved)
+        if not is_first_load:
+            self._load_initial_entries(saved.keys())
+        self._is_restored = True
+
+    def _load_initial_entries(self, saved_names: Set[str]) -> None:
+        entries = ModuleEntries(self._module, self._exclude)
+        names = {
+            name
+            for name, value in entries.excluded.items()
+            if name not in saved_names and not torch.nn.parameter.is_lazy(value)
+        }
+        if not names or self._initial_file is None:
+            return
+        self._initial_file.seek(0)
+        initial = _load_bytes(self._initial_file.read())
+        _require_same_layout(names - initial.keys())
+        values = {
+            name: initial[name]
+            for name in names
+            if not is_equal_tensor(entries.excluded[name], initial[name])
+        }
+        replace_entries(self._module, entries, values, self._exclude)
+        update_pruned_tensors(self._module, names, initial.layers["detached_names"])
 
     def save_result(self, start: CallStart, entries: Mapping[str, Any]) -> None:
         before, after = start.summary, _summarize_entries(entries)
@@ -193,7 +239,7 @@ class ExcludedState:
             sorted(self._dynamic_tensors.items(), key=lambda item: item[0] in replaced_names)
         )
         state = self._collect_state(entries)
-        self._file.serialize_state(self._directory, lambda file: torch.save(state, file))
+        self._file.serialize_state(self._source, lambda file: torch.save(state, file))
 
     def _require_restorable_layers(self, start: CallStart, names: Set[str]) -> None:
         """The file holds no code, so a new process has only the layers that the script builds."""
@@ -287,10 +333,9 @@ class ExcludedState:
         """Return the names of the saved entries, or None if there is no file."""
         if (data := self._file.read_state(directory)) is None:
             return None
-        return self._load_entries(directory, data)
+        return self._load_entries(directory, _load_bytes(data))
 
-    def _load_entries(self, directory: Path | None, data: bytes) -> set[str]:
-        saved = _load_bytes(data)
+    def _load_entries(self, directory: Path | None, saved: Any) -> set[str]:
         self._dynamic_tensors = saved.pop(_DYNAMIC_KEY, {})
         layers = getattr(saved, "layers", {})
         self._restore_pruning(saved.keys(), set(layers.get("pruned_names", ())))
@@ -403,6 +448,14 @@ class ExcludedState:
         elif _get_layout(current) != _get_layout(saved):
             # The tensor keeps its identity, to which an optimizer or a tied name may refer.
             current.data, current.grad = saved.to(current.device, copy=True), None
+
+
+def _require_same_layout(changed_names: Set[str]) -> None:
+    if changed_names:
+        raise RestartRequiredError(
+            f"an earlier call created, removed or resized {sorted(changed_names)[:5]} of the "
+            "module, and the saved state of this call lacks that change"
+        )
 
 
 def _fills_storage(value: Any) -> bool:

@@ -85,11 +85,14 @@ def restore_generation(
     from secagg.administration.directories import require_site_directory
     from secagg.site.rounds.guard import open_guard
     from secagg.site.trainer_state import StateFile
-    from secagg.site.trainers.state_generations import StateGenerations, list_state_files
+    from secagg.site.trainers.state_generations import list_state_files
+    from secagg.site.trainers.state_store import StateStore
 
     site = require_site_directory(directory)
-    generations = StateGenerations(site.get_job_directory(job))
+    store = StateStore(site.get_job_directory(job))
+    generations = store.generations
     with open_guard(site.data_directory, job):
+        store.recover_state()
         by_number = {item.number: item for item in generations.list_generations()}
         if (generation := by_number.get(number)) is not None and list_state_files(generation.path):
             for path in list_state_files(generation.path):

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+from collections.abc import Callable, Collection
 from concurrent.futures import Executor
 
 from secagg.concurrency import run_until_first_returns
@@ -94,8 +95,17 @@ class SiteAgent:
         )
         return TaskAgent(services, shared.connection)
 
-    async def run(self, until_version: int | None = None) -> None:
-        """Return once every job that the site trains has published `until_version`."""
+    async def run(
+        self,
+        until_version: int | None = None,
+        open_states: Callable[
+            [Collection[str]], contextlib.AbstractAsyncContextManager[object]
+        ] = contextlib.nullcontext,
+    ) -> None:
+        """Return once every job that the site trains has published `until_version`.
+
+        `open_states` gets the names of the locked jobs, and its context ends before their locks.
+        """
         directory, options = self._directory, self._options
         clock = WindowClock(options.availability)
         socket_factory = functools.partial(create_socket, socket_factory=self._socket_factory)
@@ -111,6 +121,7 @@ class SiteAgent:
                 name: stack.enter_context(open_guard(directory.data_directory, name))
                 for name in (*(job.name for job in self._jobs), *observed_names)
             }
+            await stack.enter_async_context(open_states(guards.keys()))
             client = await stack.enter_async_context(
                 NodeClient(
                     directory,

@@ -2,9 +2,10 @@
 
 A state file in `TrainContext.data_directory` is the SHA-256 digest of the serialized state,
 followed by that state. Neither PyTorch nor Protocol Buffers detects a changed value when it loads.
-The file is only ever replaced by a rename, so the agent can retain its generations as hard links.
+A call reads and writes through its `StateView`, and `trainers.state_store` commits what it wrote.
 """
 
+import contextlib
 import hashlib
 import io
 from collections.abc import Callable
@@ -14,14 +15,14 @@ from typing import BinaryIO
 
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.site.processes.ranks import is_further_rank
-from secagg.site.training import TrainContext
+from secagg.site.training import StateView, TrainContext
 from secagg.storage.files import write_durably
 
 PYTORCH_STATE_NAME = "pytorch-state.bin"
 FLOWER_STATE_NAME = "flower-state.bin"
 CUSTOM_STATE_NAME = "secagg-state.bin"
 STATE_FILE_NAMES = (PYTORCH_STATE_NAME, FLOWER_STATE_NAME, CUSTOM_STATE_NAME)
-"""The files that the agent restores after a failed call. It leaves all others to the trainer."""
+"""The files that the agent commits after a successful call. It leaves all others to the trainer."""
 DIGEST_BYTES = hashlib.sha256().digest_size
 _is_state_read_only = False
 
@@ -42,47 +43,85 @@ def make_state_read_only() -> None:
     _is_state_read_only = True
 
 
+StateSource = TrainContext | Path | None
+"""A call, or a directory of state files. Without a directory, the state is held in memory."""
+
+
+def get_state_directory(source: StateSource) -> Path | None:
+    return source.data_directory if isinstance(source, TrainContext) else source
+
+
+def get_state_view(source: StateSource) -> StateView | None:
+    """A trainer may pass on a context with another `data_directory`, which the site ignores."""
+    view = source.state_view if isinstance(source, TrainContext) else None
+    return view if view and view.data_directory == get_state_directory(source) else None
+
+
 class StateFile:
-    """Without a `directory`, the state is held in memory. Only rank 0 writes the file."""
+    """One file of a site's saved state. Only rank 0 writes it."""
 
     def __init__(self, name: str) -> None:
         self._name = name
-        self._data: bytes | None = None
+        self._content: bytes | None = None
+        self.last_digest: bytes | None = None
+        """Of the state that this object last read or wrote. None if there was none."""
 
-    def read_state(self, directory: Path | None) -> bytes | None:
-        if directory is None:
-            return self._data
-        try:
-            with (directory / self._name).open("rb", buffering=0) as file:
-                digest, data = file.read(DIGEST_BYTES), file.readall()
-        except FileNotFoundError:
+    def _open_file(self, source: StateSource) -> BinaryIO | None:
+        if (directory := get_state_directory(source)) is None:
+            return None if self._content is None else io.BytesIO(self._content)
+        if (view := get_state_view(source)) is not None:
+            with contextlib.suppress(FileNotFoundError):
+                return (view.directory / self._name).open("rb", buffering=0)
+            if view.is_snapshot:
+                _require_open_call(view)
+                return None
+        with contextlib.suppress(FileNotFoundError):
+            return (directory / self._name).open("rb", buffering=0)
+        return None
+
+    def read_digest(self, source: StateSource) -> bytes | None:
+        if (file := self._open_file(source)) is None:
             return None
+        with file:
+            return file.read(DIGEST_BYTES)
+
+    def read_state(self, source: StateSource) -> bytes | None:
+        if (file := self._open_file(source)) is None:
+            self.last_digest = None
+            return None
+        with file:
+            digest, data = file.read(DIGEST_BYTES), file.read()
         if hashlib.sha256(data).digest() != digest:
             raise self._create_error(
-                directory,
+                get_state_directory(source),
                 "its checksum is wrong; restore an intact generation with `secagg site state "
                 "restore`, or the file from a backup, or move it away to use the initial state",
             )
+        self.last_digest = digest
         return data
 
-    def write_state(self, directory: Path | None, data: bytes) -> None:
-        self.serialize_state(directory, lambda file: file.write(data))
+    def write_state(self, source: StateSource, data: bytes) -> None:
+        self.serialize_state(source, lambda file: file.write(data))
 
-    def serialize_state(
-        self, directory: Path | None, serialize: Callable[[BinaryIO], object]
-    ) -> None:
+    def serialize_state(self, source: StateSource, serialize: Callable[[BinaryIO], object]) -> None:
         """Like `write_state`, with one copy of the state in memory."""
-        if directory is not None and (_is_state_read_only or is_further_rank()):
+        directory, view = get_state_directory(source), get_state_view(source)
+        is_read_only = _is_state_read_only or is_further_rank() or (view and view.is_snapshot)
+        if directory is not None and is_read_only:
             return
         buffer = io.BytesIO()
         buffer.write(bytes(DIGEST_BYTES))
         serialize(buffer)
         content = buffer.getbuffer()
-        if directory is None:
-            self._data = bytes(content[DIGEST_BYTES:])
-        else:
-            content[:DIGEST_BYTES] = hashlib.sha256(content[DIGEST_BYTES:]).digest()
+        content[:DIGEST_BYTES] = digest = hashlib.sha256(content[DIGEST_BYTES:]).digest()
+        if view is not None:
+            _require_open_call(view)
+            write_durably(view.directory / self._name, content)
+        elif directory is not None:
             write_durably(directory / self._name, content)
+        else:
+            self._content = bytes(content)
+        self.last_digest = digest
 
     def create_mismatch_error(self, directory: Path | None, cause: str) -> ConfigurationError:
         return self._create_error(
@@ -97,20 +136,28 @@ class StateFile:
         )
 
 
+def _require_open_call(view: StateView) -> None:
+    if not view.directory.is_dir():
+        raise ConfigurationError(
+            f"cannot use the saved state, because {view.directory} does not exist: either this "
+            "context is of a call that has ended, or the site cannot write to that disk"
+        )
+
+
 def save_state(context: TrainContext, data: bytes) -> None:
-    """Durably replace the trainer's own state. If this call fails, the site undoes that."""
+    """Replace the trainer's own state. Other readers see `data` once this call has succeeded."""
     StateFile(CUSTOM_STATE_NAME).write_state(_require_directory(context), data)
 
 
 def load_state(context: TrainContext) -> bytes | None:
-    """Return what the last successful call passed to `save_state`, or None if none did."""
+    """Return what this call or the last successful one passed to `save_state`, or None."""
     return StateFile(CUSTOM_STATE_NAME).read_state(_require_directory(context))
 
 
-def _require_directory(context: TrainContext) -> Path:
+def _require_directory(context: TrainContext) -> TrainContext:
     if context.data_directory is None:
         raise ConfigurationError("context.data_directory is None, expected a directory")
-    return context.data_directory
+    return context
 
 
 @dataclass

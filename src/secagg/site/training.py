@@ -8,7 +8,7 @@ import threading
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,6 +22,17 @@ from secagg.protocol.vector.update import MAX_SAMPLE_COUNT, Update
 
 TRAINER_DIRECTORY_NAME = "trainer"
 """In the site's data directory."""
+
+
+@dataclass(frozen=True)
+class StateView:
+    """Where one call finds the state files of `data_directory`."""
+
+    data_directory: Path
+    directory: Path
+    """It takes the call's writes, and its files precede those of `data_directory`."""
+    is_snapshot: bool = False
+    """Whether `directory` holds the whole state, and writes are discarded."""
 
 
 @dataclass(frozen=True)
@@ -39,6 +50,8 @@ class TrainContext:
     """Whether the site's previous call failed, or its update was withdrawn as an outlier."""
     frozen_names: frozenset[str] = frozenset()
     """The model's tensors that are not trained. Their arrays are read-only."""
+    state_view: StateView | None = field(default=None, repr=False, compare=False)
+    """Internal. Without it, the state files in `data_directory` are read and written directly."""
 
 
 @dataclass(frozen=True, repr=False)
@@ -52,6 +65,19 @@ class TrainResult:
 
 Trainer = Callable[[dict[str, NDArray[Any]], TrainContext], TrainResult]
 UpdateProducer = Callable[[Model, TrainContext], Awaitable[Update]]
+
+
+class CallVerdicts(Protocol):
+    """What becomes of a call's update, and therefore of the state that the call saved."""
+
+    async def accept_call(self) -> None:
+        """The update is about to be uploaded. Return once the state is committed."""
+
+    def reject_call(self, *, is_retained: bool) -> None:
+        """The update cannot enter this sum. If it `is_retained`, a retry may accept it."""
+
+    def release_call(self) -> None:
+        """No further attempt uses the update."""
 
 
 class TrainerError(SecaggError):
@@ -95,6 +121,7 @@ class TrainedUpdate:
     def __init__(self, base: Model, result: TrainResult) -> None:
         result = validate_result(base.tensors, result)
         self.sample_count, self.metrics = result.sample_count, result.metrics
+        self.verdicts: CallVerdicts | None = None
         self._base = base
         self._values = [values.reshape(-1) for values in result.model.values()]
         measurements = [
@@ -112,6 +139,10 @@ class TrainedUpdate:
         trained = self._values[segment.tensor_index][segment.start : segment.stop]
         base = self._base.get_values(segment.tensor_index)[segment.start : segment.stop]
         subtract_values(output, trained, base)
+
+
+def get_verdicts(update: Update | None) -> CallVerdicts | None:
+    return update.verdicts if isinstance(update, TrainedUpdate) else None
 
 
 def _validate_sample_count(value: Any) -> int:

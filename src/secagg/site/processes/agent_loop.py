@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import functools
+import logging
 import signal
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 
-from secagg.concurrency import run_until_first_returns
+from secagg.concurrency import run_in_thread_to_completion, run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.core_dumps import disable_core_dumps
-from secagg.protocol.messages import SiteMessage, Withdrawal, WithdrawalReason
 from secagg.site.agent import SiteAgent
 from secagg.site.job_agent import SiteJob
 from secagg.site.options import SiteOptions
@@ -19,30 +20,18 @@ from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess, 
 from secagg.site.processes.trainer_options import Role, TrainerCommand
 from secagg.site.rounds.round_log import RoundLog
 from secagg.site.tasks.functions import ProcessFunctions
-from secagg.site.trainers.state_generations import StateGenerations
+from secagg.site.trainers.state_store import StateStore
 from secagg.transport.event_loop import run_event_loop
 
-
-class _OutlierObserver(RoundLog):
-    """Also tells the trainer's client when the site withdraws its update as an outlier."""
-
-    def __init__(self, client: TrainerClient) -> None:
-        super().__init__(client.produce_update)
-        self._client = client
-
-    async def before_send(self, message: SiteMessage) -> None:
-        if isinstance(message, Withdrawal) and message.reason is WithdrawalReason.OUTLIER:
-            self._client.reject_last_call()
+logger = logging.getLogger(__name__)
 
 
 def _create_job(
-    directory: ClientDirectory, job: str, trainer: TrainerProcess, stack: contextlib.AsyncExitStack
-) -> SiteJob:
-    generations = StateGenerations(directory.get_job_directory(job).absolute())
-    client = TrainerClient(trainer, lambda: get_call_timeout(log.round_seconds), generations)
-    stack.push_async_callback(client.aclose)
-    log: RoundLog = _OutlierObserver(client)
-    return SiteJob(job, log.produce_update, log)
+    job: str, trainer: TrainerProcess, store: StateStore
+) -> tuple[SiteJob, TrainerClient]:
+    client = TrainerClient(trainer, lambda: get_call_timeout(log.round_seconds), store)
+    log: RoundLog = RoundLog(client.produce_update)
+    return SiteJob(job, log.produce_update, log), client
 
 
 async def run_agent(
@@ -56,17 +45,33 @@ async def run_agent(
     """`trainers` are by job. `function_commands` start the tasks and the evaluators."""
     configure_allocator()
     functions = SiteFunctions(directory, function_commands)
-    async with contextlib.AsyncExitStack() as stack:
-        agent = SiteAgent(
-            directory,
-            None,
-            proxy=proxy,
-            options=options,
-            functions=ProcessFunctions(directory, functions),
-        )
-        for job, trainer in trainers.items():
-            agent.add_job(_create_job(directory, job, trainer, stack))
-        await run_until_first_returns(agent.run(until_version), functions.run())
+    get_store = functools.cache(lambda job: StateStore(directory.get_job_directory(job).absolute()))
+    agent = SiteAgent(
+        directory,
+        None,
+        proxy=proxy,
+        options=options,
+        functions=ProcessFunctions(directory, functions, get_store),
+    )
+    clients = []
+    for name, trainer in trainers.items():
+        job, client = _create_job(name, trainer, get_store(name))
+        agent.add_job(job)
+        clients.append(client)
+
+    @contextlib.asynccontextmanager
+    async def open_states(locked_jobs: Collection[str]) -> AsyncIterator[None]:
+        for name in locked_jobs:
+            try:
+                await run_in_thread_to_completion(get_store(name).recover_state)
+            except OSError as error:  # Each call and each task repeats it.
+                logger.error("cannot recover the saved state of the job %s: %s", name, error)
+        async with contextlib.AsyncExitStack() as stack:
+            for client in clients:
+                stack.push_async_callback(client.aclose)
+            yield
+
+    await run_until_first_returns(agent.run(until_version, open_states), functions.run())
 
 
 def run_with_trainer_children(

@@ -28,7 +28,7 @@ from secagg.site.processes.shared_memory import create_file
 from secagg.site.processes.trainer_child import TrainerChild
 from secagg.site.processes.trainer_client import TrainerProcess, TrainerTraceback
 from secagg.site.processes.trainer_options import Role, TrainerCommand
-from secagg.site.training import TRAINER_DIRECTORY_NAME, TrainContext, TrainerError
+from secagg.site.training import TrainContext, TrainerError
 
 logger = logging.getLogger(__name__)
 
@@ -42,7 +42,6 @@ class FunctionClient:
 
     def __init__(self, directory: ClientDirectory, command: TrainerCommand) -> None:
         self.command = command
-        self._directory = directory
         self._child = TrainerChild(directory, command)
         self._process: TrainerProcess | None = None
         self._is_imported = asyncio.Event()
@@ -62,14 +61,9 @@ class FunctionClient:
     ) -> EncodedValues:
         """Raise TrainerError unless the function returns valid values by `context.deadline`.
 
-        An evaluator needs `model`. The default `context.data_directory` is that of the trainer.
+        An evaluator needs `model`.
         With `budget_seconds`, the function is told the deadline of that time after its own start.
         """
-        if context.data_directory is None:
-            job_directory = self._directory.get_job_directory(self.command.job).absolute()
-            path = job_directory / TRAINER_DIRECTORY_NAME
-            path.mkdir(mode=0o700, parents=True, exist_ok=True)  # The site may have no trainer.
-            context = replace(context, data_directory=path)
         timeout_seconds = max(0.0, context.deadline - time.time())
         try:
             async with asyncio.timeout(timeout_seconds), self._lock:

@@ -1,8 +1,8 @@
 """The agent's side of the channel: one call at a time, and what happens to a call that fails.
 
 A call has failed if it raised, returned an invalid result, crashed, was killed, or if its update
-was withdrawn as an outlier. The state files then return to what they were before the call, and the
-process is replaced where that is possible. Nothing else can undo arbitrary code.
+was withdrawn as an outlier. The state that it saved is then discarded, and the process is replaced
+where that is possible. Nothing else can undo arbitrary code.
 
 A call is hung once it has run for so long that no attempt could count its result. The site then
 withdraws from later rounds at once, until the call returns or its process is replaced.
@@ -10,30 +10,32 @@ withdraws from later rounds at once, until the call returns or its process is re
 
 import asyncio
 import contextlib
-import functools
 import logging
+import math
 import time
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
 from secagg.concurrency import get_monotonic_time, run_in_thread_to_completion
-from secagg.errors import SecaggError
 from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.settings import Settings
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.update import Update
 from secagg.site.models.frozen_cache import FrozenPart, ModelWithFrozenPart
 from secagg.site.processes.allocator import release_free_memory
+from secagg.site.processes.call_outcomes import CallOutcomes
 from secagg.site.processes.channel import Call, Failed, Packet, Returned
 from secagg.site.processes.shared_memory import create_file
-from secagg.site.trainers.state_generations import StateGenerations
+from secagg.site.trainers.size_history import UpdateSizes, measure_model_norm
+from secagg.site.trainers.state_store import StateStore
 from secagg.site.training import (
     InvalidResultError,
     TrainContext,
     TrainedUpdate,
     TrainerError,
     TrainResult,
+    get_verdicts,
 )
 
 logger = logging.getLogger(__name__)
@@ -75,34 +77,68 @@ def get_call_timeout(round_seconds: float) -> float:
 
 @dataclass(frozen=True)
 class _RunningCall:
-    task: asyncio.Task[Packet]
+    task: asyncio.Task[TrainedUpdate | None]
     version: int
     hung_at: float
     is_replaced_when_hung: bool
 
 
+class _CallBase:
+    """The base of a call. Once the call is abandoned, only the base's norm remains in memory."""
+
+    def __init__(self, model: Model) -> None:
+        self.model: Model | None = model
+        self.norm: asyncio.Future[float] | None = None
+
+    def release_model(self) -> None:
+        if (model := self.model) is not None:
+            self.model = None
+            self.norm = asyncio.get_running_loop().run_in_executor(None, measure_model_norm, model)
+
+
+async def _read_result(packet: Packet, base: _CallBase) -> tuple[TrainedUpdate | None, UpdateSizes]:
+    message = packet.message
+    if isinstance(message, Failed):
+        cause = TrainerTraceback(f"\n{message.traceback}") if message.traceback else None
+        raise TrainerError(WithdrawalReason.TRAINING_FAILED, message.description) from cause
+    assert isinstance(message, Returned)
+    trained, update = Model(packet.model_data), None
+    if base.model is not None:
+        result = TrainResult(trained.get_arrays(), message.sample_count, message.metrics)
+        update = await asyncio.to_thread(TrainedUpdate, base.model, result)
+        norm = math.hypot(*update.norms)
+    else:
+        assert base.norm is not None
+        norm = abs(await asyncio.to_thread(measure_model_norm, trained) - await base.norm)
+    return update, UpdateSizes(message.sample_count, norm, trained.parameter_count)
+
+
+def _release_result(task: asyncio.Task[TrainedUpdate | None]) -> None:
+    if (
+        not task.cancelled()
+        and task.exception() is None
+        and (verdicts := get_verdicts(task.result()))
+    ):
+        verdicts.release_call()
+
+
 class TrainerClient:
     """Calls the trainer in its own process, and turns the result into an update for the agent.
 
-    Pass `produce_update` to the job's agent. Without `generations`, a failed call is neither undone
-    nor followed by a new process.
+    Pass `produce_update` to the job's agent. Without `store`, the trainer writes its state files
+    directly, and a failed call is not followed by a new process.
     """
 
     def __init__(
         self,
         process: TrainerProcess,
         get_timeout_seconds: Callable[[], float],
-        generations: StateGenerations | None = None,
+        store: StateStore | None = None,
     ) -> None:
         self._process = process
         self._get_timeout_seconds = get_timeout_seconds
-        self._generations = generations
+        self._outcomes = CallOutcomes(store, self._handle_failure) if store else None
         self._call: _RunningCall | None = None
-        self._undo_task: asyncio.Task[None] | None = None
-        """Restores the state files after the last call. None unless that call has failed."""
-        self._has_called = False
-        self._failure_count = 0
-        """Of consecutive calls."""
         self._replacement_factor = 1
         """Doubles with each replacement, so that a slow first call, which loads data or compiles,
         eventually returns, and so that a trainer that always hangs delays ever fewer rounds."""
@@ -112,8 +148,8 @@ class TrainerClient:
         has_waited, planned_seconds = self._call is not None, context.deadline - time.time()
         release_free_memory()  # The site needs the most memory during a call, even a hung one.
         await self._wait_for_abandoned_call()
-        if self._undo_task is not None:
-            await asyncio.shield(self._undo_task)
+        if self._outcomes is not None:
+            await self._outcomes.end_last_call()
         if (control := self._process.control) is not None:
             has_waited |= await control.wait_until_ready(self._get_timeout_seconds())
         seconds_left = max(0.0, context.deadline - time.time())
@@ -128,63 +164,37 @@ class TrainerClient:
                 lambda: stack.enter_context(create_file(model.data))
             )
             frozen = model.frozen_part if isinstance(model, ModelWithFrozenPart) else None
-            task, files = self._start_call(descriptor, context, frozen), stack.pop_all()
+            base = _CallBase(model)
+            task, files = self._start_call(descriptor, context, frozen, base), stack.pop_all()
             task.add_done_callback(lambda _: files.close())
-        message, data, _ = await asyncio.shield(task)
-        if isinstance(message, Failed):
-            cause = TrainerTraceback(f"\n{message.traceback}") if message.traceback else None
-            raise TrainerError(WithdrawalReason.TRAINING_FAILED, message.description) from cause
-        assert isinstance(message, Returned)
-        result = TrainResult(Model(data).get_arrays(), message.sample_count, message.metrics)
         try:
-            return await asyncio.to_thread(TrainedUpdate, model, result)
-        except InvalidResultError:
-            self.reject_last_call()
+            update = await asyncio.shield(task)
+        except asyncio.CancelledError:
+            base.release_model()
+            task.add_done_callback(_release_result)
             raise
-
-    def reject_last_call(self) -> None:
-        """Treat the call that has returned as failed. Idempotent."""
-        if self._has_called and self._call is None:
-            self._undo_call()
+        finally:
+            del task  # Its exception refers to this frame, which would close a cycle.
+        assert update is not None
+        return update
 
     async def aclose(self) -> None:
         if self._call is not None:
             self._call.task.cancel()
             await asyncio.wait([self._call.task])
-        if self._undo_task is not None:
-            await asyncio.wait([self._undo_task])
+        if self._outcomes is not None:
+            await self._outcomes.aclose()
 
-    def _undo_call(self) -> None:
-        """The process is idle or has ended, so it writes no state file."""
-        if self._generations is not None and self._undo_task is None:
-            self._undo_task = asyncio.create_task(self._restore_state(self._generations))
-
-    async def _restore_state(self, generations: StateGenerations) -> None:
-        self._failure_count += 1
-        try:
-            await run_in_thread_to_completion(generations.undo_call)
-        except (OSError, SecaggError) as error:
-            logger.error("cannot restore the trainer's state from before its call: %s", error)
+    def _handle_failure(self, failure_count: int) -> None:
         if (control := self._process.control) is not None:
             control.replace_process(self._get_timeout_seconds())
-        if self._failure_count % _REPEATED_FAILURE_COUNT == 0:
+        if failure_count % _REPEATED_FAILURE_COUNT == 0:
             logger.warning(
                 "%d consecutive calls have failed. If the trainer's saved state has diverged, "
                 "`secagg site state list` shows its earlier generations%s",
-                self._failure_count,
+                failure_count,
                 "" if self._process.control else "; if its variables have, restart the script",
             )
-
-    async def _begin_call(self, context: TrainContext) -> TrainContext:
-        if self._generations is None:
-            return context
-        begin_call = functools.partial(self._generations.begin_call, context.version)
-        has_failed = await run_in_thread_to_completion(begin_call)
-        if self._undo_task is None:
-            self._failure_count = 0
-        self._undo_task = None
-        self._has_called = True
-        return replace(context, previous_call_failed=has_failed)
 
     async def _wait_for_abandoned_call(self) -> None:
         if (call := self._call) is None:
@@ -200,10 +210,12 @@ class TrainerClient:
             )
 
     def _start_call(
-        self, descriptor: int, context: TrainContext, frozen: FrozenPart | None
-    ) -> asyncio.Task[Packet]:
+        self, descriptor: int, context: TrainContext, frozen: FrozenPart | None, base: _CallBase
+    ) -> asyncio.Task[TrainedUpdate | None]:
         timeout_seconds = self._get_timeout_seconds()
-        task = asyncio.create_task(self._run_call(descriptor, context, frozen, timeout_seconds))
+        task = asyncio.create_task(
+            self._run_call(descriptor, context, frozen, base, timeout_seconds)
+        )
         task.add_done_callback(self._release_call)
         self._call = _RunningCall(
             task,
@@ -213,7 +225,7 @@ class TrainerClient:
         )
         return task
 
-    def _release_call(self, task: asyncio.Task[Packet]) -> None:
+    def _release_call(self, task: asyncio.Task[TrainedUpdate | None]) -> None:
         if self._call is not None and self._call.task is task:
             self._call = None
         if not task.cancelled():
@@ -224,20 +236,28 @@ class TrainerClient:
         descriptor: int,
         context: TrainContext,
         frozen: FrozenPart | None,
+        base: _CallBase,
         timeout_seconds: float,
-    ) -> Packet:
-        context = await self._begin_call(context)
+    ) -> TrainedUpdate | None:
+        """Return None if the call was abandoned."""
+        open_call = None
+        if self._outcomes is not None:
+            open_call, context = await self._outcomes.begin_call(context)
         call = Call(context, frozen.digest, frozen.descriptor) if frozen else Call(context)
         try:
             packet = await self._exchange_packets(call, descriptor, timeout_seconds)
-        except TrainerError:
-            self._undo_call()
+            update, sizes = await _read_result(packet, base)
+        except (TrainerError, InvalidResultError):
+            if open_call is not None:
+                open_call.release_call()
             raise
-        if isinstance(packet.message, Failed):
-            self._undo_call()
-        elif self._generations is not None:
-            await run_in_thread_to_completion(self._generations.end_call)
-        return packet
+        if open_call is not None:
+            await open_call.record_return(sizes)
+            if update is None:
+                open_call.release_call()
+            else:
+                update.verdicts = open_call
+        return update
 
     async def _exchange_packets(
         self, call: Call, descriptor: int, timeout_seconds: float

@@ -141,6 +141,7 @@ class Contribution:
             withdrawal = Withdrawal(self._run, WithdrawalReason.PRIVACY_BUDGET)
         except UnencodableUpdateError as error:
             logger.error("site %s stays out of the sum: %s", site_id, error)
+            self._site.updates.reject_update()
             withdrawal = Withdrawal(self._run, WithdrawalReason.TRAINING_FAILED)
         except Exception as error:  # Nothing awaits this task, so the leader would wait in vain.
             logger.error(
@@ -156,7 +157,7 @@ class Contribution:
 
     def _withdraw_outlier(self, error: OutlierError) -> Withdrawal:
         logger.error("site %s stays out of the sum as an outlier: %s", self._site.site_id, error)
-        self._site.updates.discard_unsent_update()
+        self._site.updates.reject_update()
         return Withdrawal(self._run, WithdrawalReason.OUTLIER, error.size)
 
     async def _report_when_trained(self, request: ReportRequest) -> WithdrawalReason:
@@ -195,6 +196,7 @@ class Contribution:
 
     async def _upload_update(self, request: UploadRequest) -> WithdrawalReason:
         site, policy = self._site, self._participant.context.policy
+        await site.updates.accept_update()
         if policy.is_private:
             await asyncio.to_thread(site.privacy_budget.charge_upload, policy)
             site.connection.changed.notify()

@@ -1,9 +1,12 @@
 """Computes a site's values for a sum or an evaluation with the functions that its owner named."""
 
 import asyncio
+import contextlib
+import shutil
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import AsyncIterator, Callable, Collection
 
+from secagg.concurrency import run_in_thread_to_completion
 from secagg.configuration import ClientDirectory
 from secagg.protocol.evaluation import join_model_metrics
 from secagg.protocol.messages import WithdrawalReason
@@ -12,7 +15,8 @@ from secagg.protocol.tasks.request import TaskModel, TaskRequest
 from secagg.site.processes.function_client import SiteFunctions
 from secagg.site.tasks.interface import TaskCall
 from secagg.site.tasks.models import EvaluationModels
-from secagg.site.training import TrainContext, TrainerError
+from secagg.site.trainers.state_store import StateStore
+from secagg.site.training import StateView, TrainContext, TrainerError
 
 _BUDGET_FRACTION = 0.5
 """Of the task's timeout. The rest is for imports and downloads."""
@@ -22,7 +26,13 @@ _TIMED_OUT = WithdrawalReason.TRAINING_TIMED_OUT
 class ProcessFunctions:
     """Implements `TaskFunctions`."""
 
-    def __init__(self, directory: ClientDirectory, functions: SiteFunctions) -> None:
+    def __init__(
+        self,
+        directory: ClientDirectory,
+        functions: SiteFunctions,
+        get_store: Callable[[str], StateStore],
+    ) -> None:
+        self._get_store = get_store
         self._directory = directory
         self._functions = functions
         self._evaluation_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -40,15 +50,16 @@ class ProcessFunctions:
     async def compute_values(self, call: TaskCall) -> EncodedValues:
         request = call.request
         if not request.is_evaluation:
-            return await self._functions.tasks[request.name].call_function(
-                self._create_context(call, None), None, _get_budget_seconds(request)
-            )
-        async with self._evaluation_locks[request.job]:
+            client = self._functions.tasks[request.name]
+            async with self._open_snapshot(client.command.job) as view:
+                context = self._create_context(call, None, view)
+                return await client.call_function(context, None, _get_budget_seconds(request))
+        async with self._evaluation_locks[request.job], self._open_snapshot(request.job) as view:
             models = EvaluationModels(call.job, self._directory.get_job_directory(request.job))
             results, errors = [], []
             for item in request.models:
                 try:
-                    results.append(await self._evaluate_model(call, models, item))
+                    results.append(await self._evaluate_model(call, models, item, view))
                 except TrainerError as error:
                     if request.privacy is None or error.reason is _TIMED_OUT:
                         raise
@@ -58,9 +69,10 @@ class ProcessFunctions:
         return await asyncio.to_thread(join_model_metrics, results)
 
     async def _evaluate_model(
-        self, call: TaskCall, models: EvaluationModels, item: TaskModel
+        self, call: TaskCall, models: EvaluationModels, item: TaskModel, view: StateView
     ) -> EncodedValues:
-        model, context = await models.fetch_model(item), self._create_context(call, item.version)
+        model = await models.fetch_model(item)
+        context = self._create_context(call, item.version, view)
         try:
             return await self._functions.evaluators[call.request.job].call_function(
                 context, model, _get_budget_seconds(call.request)
@@ -68,10 +80,31 @@ class ProcessFunctions:
         except TrainerError as error:
             raise TrainerError(error.reason, f"model {item.label}: {error}") from error.__cause__
 
-    def _create_context(self, call: TaskCall, version: int | None) -> TrainContext:
+    @contextlib.asynccontextmanager
+    async def _open_snapshot(self, job: str) -> AsyncIterator[StateView]:
+        """All models of a job are scored with one state, even if its trainer commits another."""
+        views: list[StateView] = []
+        store = self._get_store(job)
+        try:
+            await run_in_thread_to_completion(lambda: views.append(store.create_snapshot()))
+            yield views[0]
+        finally:
+            if views:
+                await run_in_thread_to_completion(
+                    lambda: shutil.rmtree(views[0].directory, ignore_errors=True)
+                )
+
+    def _create_context(self, call: TaskCall, version: int | None, view: StateView) -> TrainContext:
         """A sum and a candidate get version 0, because a coordinator could vary the newest one."""
         site_id = self._directory.config.name
-        return TrainContext(site_id, version or 0, call.deadline, config=call.request.config)
+        return TrainContext(
+            site_id,
+            version or 0,
+            call.deadline,
+            view.data_directory,
+            call.request.config,
+            state_view=view,
+        )
 
 
 def _get_budget_seconds(request: TaskRequest) -> float:

@@ -28,7 +28,13 @@ from secagg.site.models.model_cache import ModelCache
 from secagg.site.network.job_connection import JobConnection
 from secagg.site.network.link import Link
 from secagg.site.trainers.trainer_deadline import TrainerDeadline
-from secagg.site.training import TrainContext, TrainerError, UpdateProducer
+from secagg.site.training import (
+    CallVerdicts,
+    TrainContext,
+    TrainerError,
+    UpdateProducer,
+    get_verdicts,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -108,13 +114,31 @@ class UpdateSource:
 
     def mark_update_sent(self) -> None:
         self._sent_inputs = self._inputs
+        self._is_rejected = False  # A later run of the attempt may have had other limits.
 
-    def discard_unsent_update(self) -> None:
+    def _get_verdicts(self) -> CallVerdicts | None:
+        task = self._task
+        if task is None or not task.done() or task.cancelled() or task.exception():
+            return None
+        return (
+            None
+            if isinstance(result := task.result(), WithdrawalReason)
+            else get_verdicts(result[1])
+        )
+
+    async def accept_update(self) -> None:
+        """Commit the call's saved state, because the site may vanish and still be counted."""
+        if verdicts := self._get_verdicts():
+            await verdicts.accept_call()
+
+    def reject_update(self) -> None:
         """Train again in the next attempt, unless a sum on this base may hold the update.
 
         Two sums over one survivor set would otherwise give the difference of the two updates.
         """
         self._is_rejected = self._sent_inputs != self._inputs
+        if verdicts := self._get_verdicts():
+            verdicts.reject_call(is_retained=not self._is_rejected)
 
     def retrain_if_unchanged(self) -> asyncio.Task[TrainingResult] | None:
         """Replace an earlier attempt's result that changed nothing, and return the new task.
@@ -134,6 +158,8 @@ class UpdateSource:
 
     def discard_update(self, *, before_version: int | None = None) -> None:
         if self._task is not None and (before_version is None or self._version < before_version):
+            if verdicts := self._get_verdicts():
+                verdicts.release_call()
             self._task.cancel()
             self._task = None
 
