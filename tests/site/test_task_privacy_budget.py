@@ -20,6 +20,7 @@ from secagg.protocol.wire import create_blob_ref, encode
 from secagg.site.rounds.privacy_budget import PrivacyBudget, Spending
 from secagg.site.tasks import functions
 from secagg.site.tasks.interface import TaskCall
+from secagg.site.trainers.state_store import StateStore
 from secagg.site.training import TrainerError
 from tests.protocol.memory_task import create_privacy, create_request
 from tests.site.test_privacy_budget import TWO_UPLOADS
@@ -160,15 +161,18 @@ def test_corrupt_download_makes_the_site_withdraw_instead_of_adding_zeros(site):
     assert site.start_task(privacy=PRIVACY).reason is TaskExclusion.FUNCTION_FAILED
 
 
-def test_downloads_do_not_show_that_an_evaluator_has_failed(monkeypatch):
+def test_downloads_do_not_show_that_an_evaluator_has_failed(monkeypatch, tmp_path):
     models, evaluator = mock.AsyncMock(), mock.AsyncMock()
     evaluator.call_function.side_effect = [FAILURE, encode_values({"sum/counts": [1, 2, 3]})]
     monkeypatch.setattr(functions, "EvaluationModels", lambda *arguments: models)
+    get_store = mock.Mock(return_value=StateStore(tmp_path))
     site_functions = mock.Mock(evaluators={"default": evaluator})
     items = (TaskModel("1", 1, create_blob_ref(1, b"")),) * 2
     call = TaskCall(create_request(privacy=PRIVACY, models=items), 0.0, mock.Mock())
 
     with pytest.raises(TrainerError, match="a record is invalid"):
-        asyncio.run(functions.ProcessFunctions(mock.Mock(), site_functions).compute_values(call))
+        asyncio.run(
+            functions.ProcessFunctions(mock.Mock(), site_functions, get_store).compute_values(call)
+        )
 
     assert models.fetch_model.await_count == 2

@@ -1,0 +1,75 @@
+"""One module that a script uses for several jobs, or across `site state restore`."""
+
+import pytest
+
+from secagg import RestartRequiredError, TrainContext
+from secagg.protocol.vector.model import Model
+from secagg.site.trainer_state import PYTORCH_STATE_NAME
+from tests.adapters.test_pytorch_state import (
+    EXCLUDE,
+    adapter,
+    create_counter,
+    increment_bias,
+    torch,
+)
+
+
+def create_caller(tmp_path, create_function=adapter.create_trainer, function=increment_bias):
+    """Return a function that runs one call in the directory of a job."""
+    module = create_counter()
+    adapter.save_model(module, path := tmp_path / "model.safetensors", exclude=EXCLUDE)
+    site_function = create_function(module, function, exclude=EXCLUDE)
+
+    def run_call(job="default"):
+        (directory := tmp_path / job).mkdir(exist_ok=True)
+        context = TrainContext("site-1", 0, 0.0, directory)
+        return site_function(Model(path.read_bytes()).copy_arrays(), context)
+
+    return run_call
+
+
+@pytest.mark.parametrize("has_earlier_process", [False, True])
+def test_each_job_continues_from_its_own_entries(has_earlier_process, tmp_path):
+    if has_earlier_process:
+        create_caller(tmp_path)()
+    train = create_caller(tmp_path)
+
+    biases = [train(job).metrics["loss"] for job in ("default", "default", "trial", "default")]
+
+    offset = int(has_earlier_process)
+    assert biases == [1 + offset, 2 + offset, 1, 3 + offset]
+
+
+def test_replaced_state_file_is_loaded(tmp_path):
+    train, state_path = create_caller(tmp_path), tmp_path / "default" / PYTORCH_STATE_NAME
+    train()
+    first_state = state_path.read_bytes()
+    train()
+
+    state_path.write_bytes(first_state)
+    assert train().metrics["loss"] == 2
+    state_path.unlink()
+    assert train().metrics["loss"] == 1
+
+
+def test_evaluator_without_a_state_uses_the_initial_entries(tmp_path):
+    create_caller(tmp_path)()
+    evaluate = create_caller(
+        tmp_path, adapter.create_evaluator, lambda module, _: {"bias": module["local"].bias.item()}
+    )
+
+    assert [evaluate(job)["bias"] for job in ("default", "trial", "default")] == [1, 0, 1]
+
+
+def test_tensor_that_another_job_created_requires_a_restart(tmp_path):
+    def fit(module, context):
+        module["local"].register_buffer("mean", torch.ones(2))
+        return 1
+
+    train = create_caller(tmp_path, function=fit)
+    train()
+
+    for _ in range(2):
+        with pytest.raises(RestartRequiredError, match=r"local\.mean"):
+            train("trial")
+    assert train().sample_count == 1

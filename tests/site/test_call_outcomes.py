@@ -1,0 +1,170 @@
+"""Which state each verdict on a call's update leaves to tasks and to the next call."""
+
+import asyncio
+import contextlib
+import dataclasses
+import functools
+import threading
+from unittest import mock
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from secagg import TrainContext, load_state, save_state
+from secagg.protocol.vector.model import Model
+from secagg.site.processes.channel import Packet, Returned
+from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess
+from secagg.site.trainers.state_store import StateStore
+from secagg.site.training import InvalidResultError
+
+
+def create_model(value):
+    return Model(safetensors.numpy.save({"weight": np.full(4, value, np.float64)}))
+
+
+class FakeSite:
+    """Its trainer saves the change that it makes to the model as its state."""
+
+    def __init__(self, path):
+        self._path = path
+        self._context = TrainContext("site", 0, 1e12, path / "trainer")
+        self.has_started, self.may_return = asyncio.Event(), asyncio.Event()
+        self.may_return.set()
+        self.call_starts = []
+        self.restart()
+
+    def restart(self):
+        self.control = mock.AsyncMock(replace_process=mock.Mock())
+        self.control.wait_until_ready.return_value = False
+        self.store = StateStore(self._path)
+        self.store.recover_state()
+        process = TrainerProcess(self._exchange, self.control)
+        self.client = TrainerClient(process, lambda: 600, self.store)
+
+    async def _exchange(self, call, descriptor):
+        context = call.context
+        self.call_starts.append((float(load_state(context) or 0), context.previous_call_failed))
+        save_state(context, repr(context.config["change"]).encode())
+        self.has_started.set()
+        await self.may_return.wait()
+        trained = create_model(5 + context.config["change"])
+        return Packet(Returned(context.config["count"], {}), memoryview(trained.data))
+
+    async def train(self, change, count=10):
+        context = dataclasses.replace(self._context, config={"change": change, "count": count})
+        return (await self.client.produce_update(create_model(5), context)).verdicts
+
+    async def abandon_call(self, change, count):
+        self.has_started.clear()
+        self.may_return.clear()
+        task = asyncio.create_task(self.train(change, count))
+        await self.has_started.wait()
+        task.cancel()
+        await asyncio.wait([task])
+        self.may_return.set()
+
+    def read_state(self):
+        return float(load_state(self._context) or 0)
+
+    async def get_next_start(self):
+        await self.train(1)
+        await self.client.aclose()
+        return self.call_starts[-1]
+
+
+def run_in_event_loop(test):
+    return functools.wraps(test)(lambda **arguments: asyncio.run(test(**arguments)))
+
+
+@pytest.mark.parametrize("ending", ["release", "stop", "kill", "late"])
+@pytest.mark.parametrize(
+    ("first_change", "change", "count", "is_kept"),
+    [
+        pytest.param(0.01, 2, 10, True, id="usual"),
+        pytest.param(0.01, 0, 1, True, id="idle"),
+        pytest.param(0.01, 100, 10, False, id="diverged"),
+        pytest.param(0.01, 0.02, 10**6, False, id="count"),
+        pytest.param(0, 100, 10**6, True, id="no_reference"),
+        pytest.param(0, 1e300, 10, False, id="diverged_without_reference"),
+    ],
+)
+@run_in_event_loop
+async def test_call_without_a_verdict_is_compared_with_the_last_upload(
+    first_change, change, count, is_kept, ending, tmp_path
+):
+    site = FakeSite(tmp_path)
+    await (await site.train(first_change)).accept_call()
+    await site.client.aclose()
+    site.restart()
+
+    if ending == "late":
+        await site.abandon_call(change, count)
+    else:
+        verdicts = await site.train(change, count)
+        assert site.read_state() == first_change
+        if ending == "release":
+            verdicts.release_call()
+        else:
+            if ending == "stop":
+                await site.client.aclose()
+            site.restart()
+
+    assert await site.get_next_start() == (change if is_kept else first_change, not is_kept)
+    is_replaced = not is_kept and ending in ("release", "late")
+    assert site.control.replace_process.call_count == is_replaced
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    "verdict_names",
+    ["upload", "outlier", "upload outlier", "outlier upload", "upload outlier upload"],
+)
+@run_in_event_loop
+async def test_last_verdict_decides(verdict_names, is_restarted, tmp_path):
+    site = FakeSite(tmp_path)
+    await (await site.train(1)).accept_call()
+    verdicts = await site.train(1e6)
+
+    for name in verdict_names.split():
+        if name == "upload":
+            await verdicts.accept_call()
+            assert site.read_state() == 1e6
+        else:
+            verdicts.reject_call(is_retained=True)
+    assert not site.control.replace_process.called
+    if is_restarted:
+        await site.client.aclose()
+        site.restart()
+
+    is_counted = verdict_names.endswith("upload")
+    assert await site.get_next_start() == (1e6 if is_counted else 1, not is_counted)
+    assert site.control.replace_process.call_count == (not is_counted and not is_restarted)
+
+
+@run_in_event_loop
+async def test_invalid_result_is_never_committed(tmp_path):
+    site = FakeSite(tmp_path)
+
+    with pytest.raises(InvalidResultError):
+        await site.train(float("inf"))
+
+    assert await site.get_next_start() == (0, True)
+
+
+@run_in_event_loop
+async def test_commit_ends_before_the_client_closes(tmp_path, monkeypatch):
+    """The agent releases the job's lock afterward."""
+    site, may_commit = FakeSite(tmp_path), threading.Event()
+    verdicts, commit_call = await site.train(1e6), site.store.commit_call
+    monkeypatch.setattr(site.store, "commit_call", lambda: may_commit.wait(60) and commit_call())
+    task = asyncio.create_task(verdicts.accept_call())
+    await asyncio.sleep(0)
+    task.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+    asyncio.get_running_loop().call_later(0.05, may_commit.set)
+
+    await site.client.aclose()
+
+    assert site.read_state() == 1e6
