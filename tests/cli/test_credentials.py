@@ -245,7 +245,8 @@ def test_backup_keeps_revocations_and_keys_that_a_restored_authority_lacks(start
     for name in ("alice", "bob"):
         run_command("authority", "add-operator", "federation", name, "--output", name, "--offline")
     run_command("authority", "revoke", "federation", "--operator", "alice", "--timeout", 60)
-    run_command("backup", "federation/sites/site-1", "backup")
+    assert "only an operator" in read_error_output("backup", "federation/sites/site-1", "backup")
+    run_command("backup", "federation", "backup")
     process.terminate()
     process.wait(60)
     shutil.rmtree(node.path)

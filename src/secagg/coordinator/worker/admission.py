@@ -18,6 +18,7 @@ from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.descriptors import SiteConnectionLimits
 from secagg.coordinator.http import HANDLER_OPTIONS
 from secagg.coordinator.replica_links import ReplicaLinks
+from secagg.coordinator.worker.permissions import require_permission
 from secagg.errors import ProtocolError, UnavailableError
 from secagg.identity.certificates import ClientIdentity, read_client_identity
 from secagg.logs import warn_once
@@ -233,6 +234,7 @@ class Admission:
             connection.quota.consume_token()
             if connection.identity.role != "operator":
                 self.get_site_index(request)
+            require_permission(request, connection.identity.role)
             with contextlib.ExitStack() as stack:
                 stack.enter_context(self._site_connections.mark_busy(connection.accepted_transport))
                 if request.path == "/v1/session":

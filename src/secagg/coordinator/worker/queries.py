@@ -29,6 +29,7 @@ from secagg.coordinator.worker.catch_ups import CatchUpCache
 from secagg.coordinator.worker.roster_deltas import RosterDeltaCache
 from secagg.errors import UnavailableError
 from secagg.protocol.incarnation import MAX_ATTEMPT, RecoveryMark
+from secagg.protocol.jobs import get_job_path
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AttemptRecord
 from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
@@ -41,6 +42,7 @@ from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_EVIDENCE_PAGE_SIZE = 100
 _SPENDING_PAGE_SIZE = 200
+_LEDGER_PARAMETERS = {"start", "stop", "limit"}
 _MIN_QUERY_BYTES = 64 * 1024
 """What a query with a smaller response counts as."""
 
@@ -192,7 +194,6 @@ class QueryHandlers:
         return await self._send_blob(request, reader, manifest)
 
     async def receive_base(self, request: web.Request) -> web.Response:
-        require_operator(request)
         await self._services.blobs.receive_blob(0, parse_digest(request, "digest"), request.content)
         return web.Response()
 
@@ -291,7 +292,6 @@ class QueryHandlers:
         return web.Response(body=state.signed_policy)
 
     async def send_roster_list(self, request: web.Request) -> web.Response:
-        require_operator(request)
         return create_response(await self._catalog.list_rosters())
 
     async def send_roster(self, request: web.Request) -> web.StreamResponse:
@@ -339,19 +339,19 @@ class QueryHandlers:
         return create_response(await self._catalog.list_records(start, end, _SPENDING_PAGE_SIZE))
 
     async def send_status(self, request: web.Request) -> web.Response:
-        return await self.forward_request(request, None, 5.0)
+        return await self.forward_query("/v1/status")
 
     async def send_audit_records(self, request: web.Request) -> web.Response:
-        return await self.forward_request(
-            request, None, 5.0, {"start": request.query.get("start", "0")}
-        )
+        start = parse_integer(request, "start", default=0, maximum=2**62)
+        return await self.forward_query("/v1/audit", {"start": start})
 
     async def send_ledger_page(self, request: web.Request) -> web.Response:
         config, peers = self._services.config, self._services.peers
         if not config.is_replica:
             raise RequestError(ErrorCode.NOT_FOUND, "an aggregator stores no ledger")
         core = peers.get_core_endpoint(config.address)
-        body = await peers.client.request(core, "GET", LEDGER_PATH, params=dict(request.query))
+        params = {key: request.query[key] for key in request.query.keys() & _LEDGER_PARAMETERS}
+        body = await peers.client.request(core, "GET", LEDGER_PATH, params=params)
         return web.Response(body=body)
 
     async def send_credentials(self, request: web.Request) -> web.Response:
@@ -366,46 +366,44 @@ class QueryHandlers:
         return create_response(await build_storage_status(self._services))
 
     async def send_replicas(self, request: web.Request) -> web.Response:
-        require_operator(request)
         return create_response(self._services.config.replicas)
 
     async def confirm_vote(self, request: web.Request) -> web.Response:
-        require_operator(request)
         peers = self._services.peers
         core = peers.get_core_endpoint(self._services.config.address)
-        await peers.client.request(core, "GET", request.path)
+        await peers.client.request(core, "GET", "/v1/vote")
         # A replica and its successor have the same name and address.
         certificate_path = self._services.directory.certificate_path
         return create_response(await asyncio.to_thread(certificate_path.read_bytes))
 
     async def forward_command(self, request: web.Request) -> web.Response:
-        require_operator(request)
-        identity = get_connection(request).identity
         body = await read_body(request, MAX_COMMAND_BYTES)
-        params = {"operator": identity.name, "key": identity.fingerprint}
-        return await self.forward_request(request, body, 30.0, params)
+        return await self.forward_operator_request(request, "/v1/commands", body)
 
-    async def forward_request(
-        self,
-        request: web.Request,
-        body: bytes | None,
-        timeout_seconds: float,
-        params: Params = None,
+    async def forward_operator_request(
+        self, request: web.Request, path: str, body: bytes
     ) -> web.Response:
+        """The leader learns the sender from the certificate of `request`, and from nothing else."""
+        identity = get_connection(request).identity
+        params = {"operator": identity.name, "key": identity.fingerprint}
+        return await self._request_leader("POST", path, params, body, 30.0)
+
+    async def forward_query(self, path: str, params: Params = None) -> web.Response:
+        return await self._request_leader("GET", path, params, None, 5.0)
+
+    async def _request_leader(
+        self, method: str, path: str, params: Params, body: bytes | None, timeout_seconds: float
+    ) -> web.Response:
+        """This uses the node's certificate, so `path` and `params` must hold only parsed values."""
         answer = await self._services.peers.client.request(
             self._services.follower.get_leader_endpoint(),
-            request.method,
-            request.path,
+            method,
+            get_job_path(self._services.job, path),
             params=params,
             body=body,
             timeout_seconds=timeout_seconds,
         )
         return web.Response(body=answer)
-
-
-def require_operator(request: web.Request) -> None:
-    if get_connection(request).identity.role != "operator":
-        raise RequestError(ErrorCode.FORBIDDEN, "only an operator can send commands")
 
 
 @contextlib.contextmanager

@@ -7,8 +7,8 @@ from aiohttp import web
 from secagg.coordinator.http import create_response, parse_digest, read_body
 from secagg.coordinator.job_routes import add_job_paths
 from secagg.coordinator.services import ProcessServices
-from secagg.coordinator.worker.admission import get_connection
-from secagg.coordinator.worker.queries import QueryHandlers, pace_queries, require_operator
+from secagg.coordinator.tasks.routing import parse_task_id
+from secagg.coordinator.worker.queries import QueryHandlers, pace_queries
 from secagg.errors import UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.tasks.records import TASK_KEYS_END, get_result_part_key, get_task_key
@@ -27,8 +27,8 @@ class TaskQueryHandlers:
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
-            web.post("/v1/tasks", self.forward_command),
-            web.post("/v1/tasks/{task_id}/cancel", self.forward_command),
+            web.post("/v1/tasks", self.forward_submission),
+            web.post("/v1/tasks/{task_id}/cancel", self.forward_cancellation),
             web.get("/v1/tasks", pace_queries(self.send_records)),
             web.get("/v1/tasks/parts/{digest}", pace_queries(self.send_result_part)),
             web.put("/v1/tasks/files/{digest}", self.receive_file),
@@ -36,15 +36,19 @@ class TaskQueryHandlers:
             web.get("/v1/tasks/{task_id}/outcome", pace_queries(self.send_outcome)),
         ]
 
-    async def forward_command(self, request: web.Request) -> web.Response:
-        require_operator(request)
-        identity = get_connection(request).identity
+    async def forward_submission(self, request: web.Request) -> web.Response:
         body = await read_body(request, 2 * MAX_REQUEST_BYTES)
-        params = {"operator": identity.name, "key": identity.fingerprint}
-        return await self._get_queries(DEFAULT_JOB).forward_request(request, body, 30.0, params)
+        return await self._get_queries(DEFAULT_JOB).forward_operator_request(
+            request, "/v1/tasks", body
+        )
+
+    async def forward_cancellation(self, request: web.Request) -> web.Response:
+        path = f"/v1/tasks/{parse_task_id(request).hex()}/cancel"
+        return await self._get_queries(DEFAULT_JOB).forward_operator_request(request, path, b"")
 
     async def send_outcome(self, request: web.Request) -> web.Response:
-        return await self._get_queries(DEFAULT_JOB).forward_request(request, None, 5.0)
+        path = f"/v1/tasks/{parse_task_id(request).hex()}/outcome"
+        return await self._get_queries(DEFAULT_JOB).forward_query(path)
 
     async def send_records(self, request: web.Request) -> web.Response:
         """Send a page of the records whose IDs are at least `start`, which may be a prefix."""
@@ -62,7 +66,6 @@ class TaskQueryHandlers:
         return web.Response(body=records[0])
 
     async def receive_file(self, request: web.Request) -> web.Response:
-        require_operator(request)
         digest = parse_digest(request, "digest")
         await self._services.blobs.receive_blob(FILE_ATTEMPT, digest, request.content)
         return web.Response()
