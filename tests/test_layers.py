@@ -26,6 +26,7 @@ LAYERS = [
         "core_dumps",
         "init_process",
         "logs",
+        "memory_files",
         "release",
         "signal_exits",
     },

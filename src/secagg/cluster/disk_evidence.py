@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from secagg.cluster.rebuild_rules import Acknowledgements, LedgerSummary, list_repeated_starts
 from secagg.configuration import NodeDirectory
+from secagg.memory_files import create_memory_descriptor
 from secagg.storage.files import CorruptFileError, read_state_file, write_durably, write_state_file
 from secagg.storage.ledger.acknowledged_entry import AcknowledgedEntry
 from secagg.storage.ledger.chain import select_head
@@ -67,7 +68,7 @@ class DiskEvidence:
 
     @functools.cached_property
     def acknowledged_entry(self) -> AcknowledgedEntry:
-        descriptor = os.memfd_create("secagg-acknowledged")
+        descriptor = create_memory_descriptor("secagg-acknowledged")
         weakref.finalize(self, os.close, descriptor)
         return AcknowledgedEntry(descriptor)
 

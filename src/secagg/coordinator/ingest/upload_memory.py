@@ -22,6 +22,7 @@ from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple, Self
 
 from secagg.coordinator.huge_pages import HUGE_PAGE_BYTES, MADV_COLLAPSE
+from secagg.memory_files import create_memory_descriptor
 from secagg.protocol.wire import BytesLike
 from secagg.transport.errors import ErrorCode, RequestError
 
@@ -67,7 +68,7 @@ def select_capacity(memory_size: int) -> int:
 
 def create_memory_file(capacity: int) -> int:
     """Return the descriptor. No page is allocated until an upload needs it."""
-    descriptor = os.memfd_create(FILE_NAME)
+    descriptor = create_memory_descriptor(FILE_NAME)
     os.pwrite(descriptor, _INTEGER.pack(capacity), 0)
     os.ftruncate(descriptor, _get_buffer_offset(_BUFFER_COUNT))
     return descriptor

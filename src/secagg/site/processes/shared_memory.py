@@ -11,32 +11,24 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
+from secagg.memory_files import create_memory_descriptor
 from secagg.protocol.wire import BytesLike
 
-# A Python built against an old glibc, such as conda-forge's, lacks these and `os.memfd_create`.
-_MFD_CLOEXEC = 1
-_MFD_ALLOW_SEALING = 2
+_FILE_NAME = "secagg"
+# A Python built against an old glibc, such as conda-forge's, lacks these.
 _F_ADD_SEALS = 1033
 _F_SEAL_SHRINK = 2
 _F_SEAL_GROW = 4
 _F_SEAL_WRITE = 8
 _F_SEAL_FUTURE_WRITE = 16
 _MADV_POPULATE_READ = 22
-_libc = ctypes.CDLL(None, use_errno=True)
 _memcmp = ctypes.PyDLL(None).memcmp  # Unlike CDLL, PyDLL holds the GIL.
 _memcmp.argtypes = [ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t]
 
 
-def _create_descriptor() -> int:
-    descriptor: int = _libc.memfd_create(b"secagg", _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
-    if descriptor < 0:
-        raise OSError(error_number := ctypes.get_errno(), os.strerror(error_number))
-    return descriptor
-
-
 def create_sealed_file(chunks: Iterable[BytesLike]) -> int:
     """Return the descriptor of a file that no process can change. The caller closes it."""
-    with open(_create_descriptor(), "wb") as file:
+    with open(create_memory_descriptor(_FILE_NAME), "wb") as file:
         file.writelines(chunks)
         file.flush()
         fcntl.fcntl(file.fileno(), _F_ADD_SEALS, _F_SEAL_SHRINK | _F_SEAL_GROW)
@@ -47,7 +39,7 @@ def create_sealed_file(chunks: Iterable[BytesLike]) -> int:
 @contextlib.contextmanager
 def create_file(data: BytesLike) -> Iterator[int]:
     """Yield the descriptor of a file that holds `data`. A sealed size rules out SIGBUS."""
-    with open(descriptor := _create_descriptor(), "wb") as file:
+    with open(descriptor := create_memory_descriptor(_FILE_NAME), "wb") as file:
         file.write(data)
         del data  # The file may outlive it.
         file.flush()
