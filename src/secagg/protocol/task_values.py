@@ -173,6 +173,12 @@ def validate_name(name: object) -> None:
 
 def convert_to_array(name: str, value: Any) -> NDArray[Any]:
     """Return an array of float64, or of an exact integer type, whose values are all in range."""
+    if _has_labels(value):
+        raise InvalidValuesError(
+            f"{name!r} holds labeled values, but arrays are added by position, and another site's "
+            "labels may have another order. Return one name for each label, as with "
+            "`**series.to_dict()`, or fix the order with `series.reindex(LABELS).to_numpy()`"
+        )
     try:
         array = _convert_numbers(value)
     except (TypeError, ValueError, RuntimeError, ArithmeticError):  # Their text may hold a value.
@@ -190,6 +196,20 @@ def convert_to_array(name: str, value: Any) -> NDArray[Any]:
                 f"{MIN_MAGNITUDE:g} to {MAX_MAGNITUDE:g}"
             )
     return array.astype(np.float64) if array.dtype.kind == "f" else array
+
+
+def _has_labels(value: Any, depth: int = 0) -> bool:
+    """Whether `value` is or holds a table or a series whose labels are not its positions."""
+    if isinstance(value, list | tuple):
+        items = (item for item in value if not isinstance(item, int | float | np.generic))
+        return depth < _MAX_DIMENSION_COUNT and any(_has_labels(item, depth + 1) for item in items)
+    if isinstance(indexes := getattr(value, "indexes", None), Mapping):  # xarray
+        axes = list(indexes.values())
+    elif hasattr(value, "axes"):  # pandas
+        axes = value.axes
+    else:
+        return hasattr(value, "columns")  # A table of Polars or Arrow has only named columns.
+    return any(list(axis) != list(range(len(axis))) for axis in axes)
 
 
 def _convert_numbers(value: Any) -> NDArray[Any]:
