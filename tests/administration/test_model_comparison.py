@@ -6,7 +6,9 @@ from safetensors.numpy import save, save_file
 
 from secagg.administration.control.model_comparison import compare_models, describe_replacement
 from secagg.errors import UnavailableError
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.vector.model import Model
+from secagg.protocol.wire import create_blob_ref
 
 
 def test_each_tensor_is_classified():
@@ -32,10 +34,13 @@ def test_each_tensor_is_classified():
 
 def test_unreadable_newest_model_does_not_prevent_a_replacement(tmp_path):
     class ClientWithoutModels:
-        async def get_head(self):
-            return SimpleNamespace(manifest=SimpleNamespace(version=7, model=None, frozen=None))
+        async def get_status(self):
+            return SimpleNamespace(head_version=7, signed_base=None)
 
-        async def download_blob(self, *arguments):
+        async def get_manifest(self, version):
+            return Manifest(version=version, model=create_blob_ref(0, b""), published_at=0.0)
+
+        async def load_part(self, *arguments):
             raise UnavailableError("no replica has the file")
 
     save_file({"weight": np.zeros(2)}, path := tmp_path / "model.safetensors")

@@ -234,3 +234,32 @@ def test_init_freezes_the_tensors_that_match(tmp_path):
     assert "2 parameters in 1 tensor(s) are trained, and 1,048,576 in 1 are frozen" in output
     blob_paths = (tmp_path / "federation").glob("coordinators/*/data/blobs/0/*")
     assert load_file(max(blob_paths, key=lambda path: path.stat().st_size)).keys() == {"backbone"}
+
+
+def test_second_replacement_keeps_the_pending_frozen_tensors(create_deployment, tmp_path):
+    deployment, file = create_deployment(), tmp_path / "other.safetensors"
+    save_file({"head": np.zeros(2), "backbone": BACKBONE}, file)
+    run_command("model", "replace", deployment.path, file, "--frozen", "backbone", ACCEPT)
+
+    save_file({"head": np.ones(2), "backbone": BACKBONE}, file)
+    output = run_command("model", "replace", deployment.path, file, ACCEPT).stdout
+    deployment.start_training(add_one)
+
+    assert "Compared with the pending replacement" in output
+    assert np.array_equal(train_until(deployment, 1)["backbone"], BACKBONE)
+    assert deployment.list_versions(1)[0].manifest.frozen is not None
+
+
+def test_candidate_may_have_the_pending_tensors(create_deployment, tmp_path):
+    deployment, file = create_deployment(), tmp_path / "other.safetensors"
+    save_file({"head": np.zeros(2), "backbone": BACKBONE}, file)
+    run_command("model", "replace", deployment.path, file, "--frozen", "backbone", ACCEPT)
+    for site_id in deployment.site_ids:
+        deployment.start_site_process(
+            site_id, "--evaluator=tests.integration.task_functions:evaluate"
+        )
+    deployment.wait_for_connected_sites(4)
+
+    [model] = read_json_output("evaluate", deployment.path, "--file", file)["models"]
+
+    assert model["metrics"]["days"] == 400

@@ -3,7 +3,11 @@
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from secagg.administration.control.model_comparison import compare_models
+from secagg.administration.control.model_comparison import (
+    CurrentModel,
+    compare_models,
+    get_current_model,
+)
 from secagg.administration.control.tasks import TaskOptions, run_task
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
@@ -12,7 +16,6 @@ from secagg.errors import ConfigurationError
 from secagg.model_files import load_model
 from secagg.model_parts import read_frozen_names, split_model
 from secagg.protocol.archive import is_version_archived
-from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import TrainerConfig, verify_policy
 from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.tasks.records import TaskStatus
@@ -63,8 +66,10 @@ async def run_evaluation(
             await _verify_archived_model(job_client, model.version, model.model)
     files: dict[BlobRef, BytesLike] = {}
     if paths:
-        trained = await client.load_part(head.version, "model", head.model)
-        models += [await _load_candidate(client, head, trained, path, files) for path in paths]
+        references = [CurrentModel(head, is_pending=False)]
+        if status.signed_base:
+            references.append(await get_current_model(client))
+        models += await _load_candidates(client, references, paths, files)
     return await run_task(
         client,
         directory,
@@ -92,35 +97,63 @@ async def _verify_archived_model(client: ClusterClient, version: int, blob: Blob
         await client.download_blob(version, "model", blob, None)
 
 
+async def _load_candidates(
+    client: ClusterClient,
+    references: Sequence[CurrentModel],
+    paths: Sequence[Path],
+    files: dict[BlobRef, BytesLike],
+) -> list[TaskModel]:
+    """Each file must have the tensors of one of `references`."""
+    trained_parts = [await reference.load_trained_part(client) for reference in references]
+    models = []
+    for path in paths:
+        errors = []
+        for reference, trained in zip(references, trained_parts, strict=True):
+            try:
+                models.append(await _load_candidate(client, reference, trained, path, files))
+                break
+            except ConfigurationError as error:
+                errors.append(str(error))
+        else:
+            raise ConfigurationError("\n".join(dict.fromkeys(errors)))
+    return models
+
+
 async def _load_candidate(
     client: ClusterClient,
-    head: Manifest,
+    reference: CurrentModel,
     trained: Model,
     path: Path,
     files: dict[BlobRef, BytesLike],
 ) -> TaskModel:
-    """Split the file like the head, whose trained part is `trained`. Add new parts to `files`."""
-    data = load_model(path)
+    """Split the file like `reference`, whose trained part is `trained`. Add to `files`."""
+    data, head = load_model(path), reference.manifest
     frozen_names = (read_frozen_names(trained) or set()) if head.frozen else set()
     names = {tensor.name for tensor in Model(data).tensors}
     if missing_names := sorted(frozen_names - names):
-        raise _create_layout_error(path, head, [f"{name} is removed" for name in missing_names])
+        raise _create_layout_error(
+            path, reference, [f"{name} is removed" for name in missing_names]
+        )
     parts = split_model(data, sorted(frozen_names))
     changes = compare_models(trained, Model(parts.trained)).layout_changes
     frozen = parts.create_frozen_ref()
     if head.frozen and parts.frozen and frozen != head.frozen:
-        head_frozen = await client.load_part(head.version, "frozen", head.frozen)
+        head_frozen = await client.load_part(reference.version, "frozen", head.frozen)
         changes += compare_models(head_frozen, Model(parts.frozen)).layout_changes
-        files[frozen := create_file_ref(parts.frozen)] = parts.frozen
     if changes:
-        raise _create_layout_error(path, head, changes)
+        raise _create_layout_error(path, reference, changes)
+    # A later command can displace a pending frozen part, so the task gets its own copy.
+    if parts.frozen and (frozen != head.frozen or reference.is_pending):
+        files[frozen := create_file_ref(parts.frozen)] = parts.frozen
     files[model := create_file_ref(parts.trained)] = parts.trained
     label = str(path).encode(errors="backslashreplace").decode()[-_MAX_LABEL_LENGTH:]
     return TaskModel(label, None, model, frozen)
 
 
-def _create_layout_error(path: Path, head: Manifest, changes: list[str]) -> ConfigurationError:
+def _create_layout_error(
+    path: Path, reference: CurrentModel, changes: list[str]
+) -> ConfigurationError:
     return ConfigurationError(
-        f"{path} does not have the tensors of version {head.version}, which the evaluators "
+        f"{path} does not have the tensors of {reference.description}, which the evaluators "
         f"expect: {'; '.join(changes[:_MAX_LISTED_CHANGE_COUNT])}"
     )

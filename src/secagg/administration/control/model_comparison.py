@@ -1,16 +1,17 @@
-"""How a replacement differs from the newest version, so that a wrong file is noticed."""
+"""How a replacement differs from the current model, so that a wrong file is noticed."""
 
-import io
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
-from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.client import BlobKind, ClusterClient
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.model_files import load_model
 from secagg.model_parts import ModelParts, read_frozen_names, split_model
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.vector.model import Model, Tensor
 from secagg.protocol.wire import BlobRef
 
@@ -47,6 +48,40 @@ def compare_models(old: Model, new: Model) -> ModelComparison:
     return ModelComparison(identical_count, other_values_count, changes)
 
 
+class CurrentModel(NamedTuple):
+    """What the next round trains from: a pending revert or replacement, or the newest version."""
+
+    manifest: Manifest
+    is_pending: bool
+
+    @property
+    def description(self) -> str:
+        if self.is_pending and self.manifest.signed_base:
+            return f"the pending {self.manifest.signed_base.description}"
+        return f"version {self.manifest.version}"
+
+    @property
+    def version(self) -> int:
+        """The version under which the nodes serve its files."""
+        return self.manifest.version + self.is_pending
+
+    @property
+    def _kind(self) -> BlobKind:
+        return "base" if self.is_pending else "model"
+
+    async def load_trained_part(self, client: ClusterClient) -> Model:
+        return await client.load_part(self.version, self._kind, self.manifest.model)
+
+    async def load_header(self, client: ClusterClient) -> Model:
+        return await client.load_header(self.version, self._kind, self.manifest.model)
+
+
+async def get_current_model(client: ClusterClient) -> CurrentModel:
+    status = await client.get_status()
+    head = await client.get_manifest(status.head_version)
+    return CurrentModel(head.apply_base(status.signed_base), status.signed_base is not None)
+
+
 async def load_replacement(
     client: ClusterClient, path: Path, frozen_patterns: Sequence[str] | None
 ) -> ModelParts:
@@ -54,17 +89,17 @@ async def load_replacement(
     data = load_model(path)
     if frozen_patterns is not None or read_frozen_names(Model(data)) is not None:
         return split_model(data, frozen_patterns)
-    head, file = (await client.get_head()).manifest, io.BytesIO()
-    if head.frozen is None:
+    current = await get_current_model(client)
+    if current.manifest.frozen is None:
         return ModelParts(data)
     try:
-        await client.download_blob(head.version, "model", head.model, file)
+        trained = await current.load_trained_part(client)
     except SecaggError as error:
         raise ConfigurationError(
-            f"cannot read which tensors version {head.version} freezes; pass --frozen or "
+            f"cannot read which tensors {current.description} freezes; pass --frozen or "
             f"--no-frozen: {error}"
         ) from None
-    return split_model(data, None, read_frozen_names(Model(file.getbuffer())) or ())
+    return split_model(data, None, read_frozen_names(trained) or ())
 
 
 def _describe_frozen_parts(old_blob: BlobRef | None, parts: ModelParts) -> list[str]:
@@ -80,15 +115,15 @@ async def describe_replacement(
 ) -> list[str]:
     """Return the lines to print. An unreadable newest model must not prevent its replacement."""
     parts = await load_replacement(client, path, frozen_patterns)
-    head, file = (await client.get_head()).manifest, io.BytesIO()
+    current = await get_current_model(client)
     try:
-        await client.download_blob(head.version, "model", head.model, file)
+        trained = await current.load_trained_part(client)
     except SecaggError as error:
-        return f"Cannot compare {path} with version {head.version}: {error}".splitlines()
-    comparison = compare_models(Model(file.getbuffer()), Model(parts.trained))
+        return f"Cannot compare {path} with {current.description}: {error}".splitlines()
+    comparison = compare_models(trained, Model(parts.trained))
     changes = comparison.layout_changes
     lines = [
-        f"Compared with version {head.version}: {comparison.identical_count} tensor(s) are "
+        f"Compared with {current.description}: {comparison.identical_count} tensor(s) are "
         f"identical, {comparison.other_values_count} have other values, and {len(changes)} "
         "change the layout.",
         *(f"  {change}" for change in changes[:MAX_LISTED_CHANGE_COUNT]),
@@ -97,6 +132,6 @@ async def describe_replacement(
         lines.append(f"  and {len(changes) - MAX_LISTED_CHANGE_COUNT} more")
     if changes:
         lines.append("A site whose trainer refuses this layout is left out as training_failed.")
-    if frozen_lines := _describe_frozen_parts(head.frozen, parts):
+    if frozen_lines := _describe_frozen_parts(current.manifest.frozen, parts):
         lines += ["That comparison covers the trained tensors only.", *frozen_lines]
     return lines

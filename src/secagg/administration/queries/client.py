@@ -50,7 +50,7 @@ from secagg.protocol.privacy.spending import SpendingRecord
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.tags import Tag, TagList, describe_unknown_tag, parse_tag_name
-from secagg.protocol.vector.model import Model
+from secagg.protocol.vector.model import MAX_HEADER_BYTES, Model, get_header_size
 from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
 from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
 from secagg.transport.client import (
@@ -706,6 +706,19 @@ class ClusterClient:
         if manifest.frozen is None:
             return {}
         return (await self.load_part(manifest.version, "frozen", manifest.frozen)).get_arrays()
+
+    async def load_header(self, version: int, kind: BlobKind, blob: wire.BlobRef) -> Model:
+        """Return a model without values. Unlike a whole file, its header is not verified."""
+
+        async def read_header(endpoint: Endpoint) -> Model:
+            async def read_prefix(size: int) -> bytes:
+                headers = {"Range": f"bytes=0-{min(size, 8 + MAX_HEADER_BYTES) - 1}"}
+                path = f"/v1/versions/{version}/{kind}"
+                return await self._client.request(endpoint, "GET", path, headers=headers)
+
+            return Model(await read_prefix(get_header_size(await read_prefix(8))), blob.size)
+
+        return await self._request_first(read_header, retry_missing=False)
 
     async def load_part(
         self,
