@@ -183,7 +183,7 @@ def test_sites_are_revoked_by_organization(tmp_path):
     roster = read_authority_state(federation.authority_path).roster
     assert [entry.site_id for entry in roster.sites if entry.is_revoked] == ["s0", "s1"]
     with pytest.raises(ConfigurationError, match="organization='Acme' has no site"):
-        list_organization_sites(roster, "Acme")
+        list_organization_sites(read_authority_state(federation.authority_path), "Acme")
 
 
 def test_site_installs_only_a_later_signed_certificate_of_its_key(federation, authority):

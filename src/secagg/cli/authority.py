@@ -210,7 +210,7 @@ def approve_enrollment(
         list[Path], typer.Argument(metavar="REQUEST...", help="Files, or directories of *.csr.")
     ],
     organization: Annotated[
-        str | None, typer.Option(help="The organization of every site in this call.")
+        str | None, typer.Option(help="For the sites that are neither invited nor enrolled.")
     ] = None,
     roster: Annotated[
         Path | None, typer.Option(help="A CSV file that gives each site's organization.")
@@ -227,22 +227,23 @@ def approve_enrollment(
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
     """Approve certificate requests of sites or nodes: all of them, or none."""
-    from secagg.administration.authority.membership import approve_requests
+    from secagg.administration.authority.membership import approve_requests, list_organization_rows
     from secagg.administration.authority.record import lock_authority
     from secagg.administration.directories import FederationDirectory
     from secagg.administration.provisioning.enrollment import read_requests
-    from secagg.administration.roster import RosterRow, read_roster
+    from secagg.administration.roster import read_roster
 
     if roster and organization is not None:
         raise ConfigurationError("pass at most one of --organization and --roster")
     requests = read_requests(request_paths)
     policy_values = _parse_policy_values(assignments)
     site_ids = dict.fromkeys(request.name for request in requests if request.role == "site")
-    rows = read_roster(roster) if roster else []
-    if organization is not None:
-        rows = [RosterRow(site_id, organization) for site_id in site_ids]
+    file_rows = read_roster(roster) if roster else []
 
     def decide(authority: "Authority", state: "AuthorityState") -> "Decision":
+        rows = file_rows
+        if organization is not None:
+            rows = list_organization_rows(state, site_ids, organization)
         return approve_requests(
             authority, state, requests, rows, policy_values, replace_key=replace_key
         )
@@ -368,7 +369,8 @@ def revoke_enrollment(
     directory: FederationPath,
     site_ids: Annotated[list[str] | None, typer.Argument(metavar="[SITE_ID...]")] = None,
     organizations: Annotated[
-        list[str] | None, typer.Option("--organization", help="All of its sites. Repeatable.")
+        list[str] | None,
+        typer.Option("--organization", help="Its sites and invitations. Repeatable."),
     ] = None,
     operator_names: Annotated[
         list[str] | None, typer.Option("--operator", help="Repeatable.")
@@ -396,11 +398,11 @@ def revoke_enrollment(
     if node_names and not (offline or allow_stall):
         check_node_revocation(context, directory, node_names, timeout)
 
-    def list_site_ids(state: "AuthorityState") -> list[str]:
-        groups = (list_organization_sites(state.roster, name) for name in organizations or ())
-        return list(dict.fromkeys(itertools.chain(site_ids or (), *groups)))
+    revoked_ids: list[str] = []
 
     def decide(authority: "Authority", state: "AuthorityState") -> "Decision":
+        groups = (list_organization_sites(state, name) for name in organizations or ())
+        revoked_ids[:] = dict.fromkeys(itertools.chain(site_ids or (), *groups))
         holders: list[tuple[Role, str]] = [("operator", name) for name in operator_names or ()]
         holders += [("node", name) for name in node_names or ()]
         subjects = [parse_subject(certificate.subject) for certificate in state.certificates]
@@ -408,7 +410,7 @@ def revoke_enrollment(
             authority, state, operator_names or (), node_names or (), allow_stall=allow_stall
         )
         return dataclasses.replace(
-            revoke_sites(authority, state, list_site_ids(state), values, allow_stall=allow_stall),
+            revoke_sites(authority, state, revoked_ids, values, allow_stall=allow_stall),
             keyless_names=[holder for holder in holders if holder not in subjects],
         )
 
@@ -417,7 +419,7 @@ def revoke_enrollment(
     )
     state, keyless_names = decision.state, [name for _, name in decision.keyless_names]
     holder_names = (*(operator_names or ()), *(node_names or ()))
-    if names := list_site_ids(state) + [name for name in holder_names if name not in keyless_names]:
+    if names := revoked_ids + [name for name in holder_names if name not in keyless_names]:
         print_line(f"Revoked {', '.join(names)}.")
     print_notes(
         f"Every recorded key of {name} was revoked earlier. Any other key is now revoked too."

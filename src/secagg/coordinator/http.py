@@ -37,7 +37,6 @@ HANDLER_OPTIONS: dict[str, Any] = {
     "lingering_time": 1.0,
     "read_bufsize": CHUNK_BYTES,
 }
-MAX_COMMAND_BYTES = 32 * 2**20
 _BODY_TIMEOUT_SECONDS = 60.0
 _UNAVAILABLE_ERRORS = (
     UnavailableError,

@@ -12,6 +12,10 @@ from secagg.protocol.tasks.records import TaskStatus
 from secagg.protocol.verdict import Problem
 from secagg.protocol.wire import Document
 
+MAX_COMMAND_BYTES = 32 * 2**20
+MAX_DOCUMENT_BYTES = MAX_COMMAND_BYTES - 2**20
+"""Of a roster or a list of renewals, which a command carries beside smaller documents."""
+
 
 class AbortReason(StrEnum):
     TOO_FEW_KEYS = "too_few_keys"

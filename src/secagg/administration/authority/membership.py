@@ -4,7 +4,7 @@ The functions return a `Decision` and store nothing. `commit_decision` stores it
 """
 
 import difflib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -25,6 +25,7 @@ from secagg.administration.authority.policy import (
     list_policy_notes,
 )
 from secagg.administration.authority.record import Authority, AuthorityState, NodeRecord
+from secagg.administration.authority.renewals import trim_renewals
 from secagg.administration.roster import RosterRow, fold_organization, normalize_rows
 from secagg.administration.settings import requires_groups
 from secagg.errors import ConfigurationError
@@ -37,6 +38,7 @@ from secagg.protocol.differencing import (
     require_disclosure_acceptance,
 )
 from secagg.protocol.membership import Roster, RosterEntry, sign_document
+from secagg.protocol.operations import MAX_DOCUMENT_BYTES
 from secagg.protocol.tasks.groups import extend_groups
 
 
@@ -61,6 +63,15 @@ def get_site_index(roster: Roster, site_id: str) -> int:
             f"site_id={site_id!r} is not in the roster; `secagg authority list` prints the roster"
         )
     return roster.index_by_site_id[site_id]
+
+
+def validate_roster_size(signed_roster: bytes) -> None:
+    """A revocation of a site sends the whole roster in one command."""
+    if len(signed_roster) > MAX_DOCUMENT_BYTES:
+        raise ConfigurationError(
+            f"the roster would have {len(signed_roster)} bytes, expected at most "
+            f"{MAX_DOCUMENT_BYTES}. Nothing was changed; use fewer sites or shorter names"
+        )
 
 
 def _sign_membership(
@@ -113,7 +124,10 @@ def _sign_membership(
         # Scheduled evaluations count new sites without a further command.
         if roster.groups or requires_groups(values):
             roster = replace(roster, groups=extend_groups(roster))
-        state = replace(state, signed_roster=sign_document(authority.signing_key, roster))
+        signed_roster = sign_document(authority.signing_key, roster)
+        if len(roster.sites) > len(old_roster.sites):
+            validate_roster_size(signed_roster)
+        state = replace(state, signed_roster=signed_roster)
     return Decision(state, notes=notes)
 
 
@@ -155,10 +169,13 @@ def revoke_sites(
     *,
     allow_stall: bool = False,
 ) -> Decision:
-    entries = list(state.roster.sites)
+    """A site that has not enrolled yet loses its invitation."""
+    entries, invited_sites = list(state.roster.sites), dict(state.invited_sites)
     for site_id in site_ids:
-        index = get_site_index(state.roster, site_id)
-        entries[index] = replace(entries[index], is_revoked=True)
+        if invited_sites.pop(site_id, None) is None or site_id in state.roster.index_by_site_id:
+            index = get_site_index(state.roster, site_id)
+            entries[index] = replace(entries[index], is_revoked=True)
+    state = replace(state, invited_sites=invited_sites)
     decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
     if not _exposes_jobs(state, decision.state):
         return decision
@@ -170,13 +187,18 @@ def revoke_sites(
     return Decision(decision.state, notes=[*decision.notes, note])
 
 
-def list_organization_sites(roster: Roster, organization: str) -> list[str]:
+def _get_organizations(state: AuthorityState) -> dict[str, str]:
+    """Return the organization of each invited, enrolled or revoked site, by its ID."""
+    return state.invited_sites | {entry.site_id: entry.organization for entry in state.roster.sites}
+
+
+def list_organization_sites(state: AuthorityState, organization: str) -> list[str]:
     """The spelling may differ as it may between the rows of a roster file."""
     folded_name = fold_organization(organization)
     site_ids = [
-        entry.site_id
-        for entry in roster.sites
-        if fold_organization(entry.organization) == folded_name
+        site_id
+        for site_id, name in _get_organizations(state).items()
+        if fold_organization(name) == folded_name
     ]
     if not site_ids:
         raise ConfigurationError(
@@ -209,7 +231,7 @@ def approve_requests(
     _refuse_legacy_replacements(state, requests)
     decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=False)
     issued = _issue_certificates(authority, decision.state, requests)
-    notes = list(decision.notes)
+    notes = [*_describe_moved_sites(state, entries), *decision.notes]
     site_count, policy = len(_list_organizations(entries)), decision.state.policy
     if (
         len(entries) > len(state.roster.sites)
@@ -289,6 +311,47 @@ def _create_key_conflict_error(name: str) -> ConfigurationError:
     )
 
 
+def _refuse_revoked_organizations(state: AuthorityState, site_ids: Iterable[str]) -> None:
+    """A record of 0.4.0, or one from a backup, can keep a revoked organization's invitations."""
+    revoked_names = {entry.organization for entry in state.roster.sites}
+    revoked_names.difference_update(_list_organizations(state.roster.sites))
+    for site_id in sorted(set(site_ids) - state.roster.index_by_site_id.keys()):
+        if (name := state.invited_sites.get(site_id)) in revoked_names:
+            raise ConfigurationError(
+                f"{site_id} is invited for organization={name!r}, all of whose sites are revoked; "
+                "leave out its request, or admit it with --organization"
+            )
+
+
+def list_organization_rows(
+    state: AuthorityState, site_ids: Collection[str], organization: str
+) -> list[RosterRow]:
+    """Give `organization` to each of `site_ids` that has no other."""
+    known = _get_organizations(state)
+    folded_name = fold_organization(organization)
+    rows = [
+        RosterRow(site_id, organization)
+        for site_id in site_ids
+        if fold_organization(known.get(site_id, organization)) == folded_name
+    ]
+    if site_ids and not rows:
+        site_id = next(iter(site_ids))
+        raise ConfigurationError(
+            f"--organization {organization!r} applies to none of these sites: {site_id} belongs "
+            f"to {known[site_id]!r}. To move a site, pass --roster with a row for it"
+        )
+    return rows
+
+
+def _describe_moved_sites(state: AuthorityState, entries: Iterable[RosterEntry]) -> list[str]:
+    known = _get_organizations(state)
+    return [
+        f"{entry.site_id} moves from organization {known[entry.site_id]} to {entry.organization}."
+        for entry in entries
+        if known.get(entry.site_id, entry.organization) != entry.organization
+    ]
+
+
 def _enroll_sites(
     state: AuthorityState,
     site_keys: Mapping[str, bytes],
@@ -296,9 +359,8 @@ def _enroll_sites(
     replace_key: bool,
 ) -> list[RosterEntry]:
     entries = list(state.roster.sites)
-    organization_by_site_id = state.invited_sites | {
-        entry.site_id: entry.organization for entry in entries
-    }
+    _refuse_revoked_organizations(state, site_keys.keys() - {row.site_id for row in rows})
+    organization_by_site_id = _get_organizations(state)
     for row in normalize_rows(rows, organization_by_site_id.values()):
         organization_by_site_id[row.site_id] = row.organization
     index_by_folded_id = {entry.site_id.lower(): index for index, entry in enumerate(entries)}
@@ -365,9 +427,17 @@ def renew_certificates(
     issued = _issue_certificates(authority, state, requests)
     # A legacy certificate is the only record of its key's age.
     renewals = dict(register_legacy_certificates(state, lambda: authority, []).renewals)
-    for request, renewed in zip(requests, issued.certificates, strict=True):
-        holder = format_holder(request.role, request.name)
-        renewals[holder] = sign_renewal(authority.signing_key, renewed)
+    added = {
+        format_holder(request.role, request.name): sign_renewal(authority.signing_key, renewed)
+        for request, renewed in zip(requests, issued.certificates, strict=True)
+    }
+    renewals = trim_renewals({key: renewals[key] for key in renewals if key not in added} | added)
+    if omitted_count := len(added.keys() - renewals.keys()):
+        raise ConfigurationError(
+            f"the cluster can deliver {len(added) - omitted_count} of these {len(added)} "
+            "certificates at once. Nothing was renewed; renew the sites in parts with --site, "
+            "and let each part connect before the next"
+        )
     signed_renewals = sign_renewals(authority.signing_key, renewals)
     state = replace(issued.state, signed_renewals=signed_renewals, sufficient_renewals_digests=())
     return Decision(state, issued.certificates)

@@ -16,9 +16,13 @@ from secagg.identity.certificates import parse_subject
 from secagg.identity.renewal import rank_certificate, sign_renewal, verify_renewal
 from secagg.protocol.credentials import Renewals, format_holder, verify_renewals
 from secagg.protocol.membership import Roster
+from secagg.protocol.operations import MAX_DOCUMENT_BYTES
 from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
+
+_SITE_PREFIX = format_holder("site", "")
+_ENTRY_OVERHEAD_BYTES = 5
 
 
 def register_certificates(
@@ -33,14 +37,25 @@ def register_certificates(
     return registered | renewals
 
 
+def trim_renewals(renewals: Renewals) -> Renewals:
+    """Omit the sites that were renewed first, until one command can carry the list."""
+    sizes = {name: len(name) + len(item) + _ENTRY_OVERHEAD_BYTES for name, item in renewals.items()}
+    excess_bytes, kept = sum(sizes.values()) - MAX_DOCUMENT_BYTES, Renewals()
+    for name, item in renewals.items():
+        if excess_bytes > 0 and name.startswith(_SITE_PREFIX):
+            excess_bytes -= sizes[name]
+        else:
+            kept[name] = item
+    return kept
+
+
 def list_node_and_operator_certificates(
     authority_key: bytes, renewals: Renewals
 ) -> list[x509.Certificate]:
-    site_prefix = format_holder("site", "")
     return [
         verify_renewal(authority_key, signed_renewal)
         for name, signed_renewal in renewals.items()
-        if not name.startswith(site_prefix)
+        if not name.startswith(_SITE_PREFIX)
     ]
 
 
@@ -49,13 +64,18 @@ def select_latest_renewals(
 ) -> bytes | None:
     """Return `signed_renewals`, or a list in `store` that records more certificates.
 
-    No name ever leaves the list, so the longest list has every key that the others have.
+    No node or operator ever leaves the list, so the one with most of them has all their keys.
     """
-    latest_count = len(verify_renewals(authority_key, signed_renewals)) if signed_renewals else 0
+
+    def count_entries(data: bytes) -> tuple[int, int]:
+        names = verify_renewals(authority_key, data)
+        return sum(not name.startswith(_SITE_PREFIX) for name in names), len(names)
+
+    latest_count = count_entries(signed_renewals) if signed_renewals else (0, 0)
     for digest in store.list_digests(0):
         if data := read_intact_blob(store, BlobRef(0, digest, 0)):
             with contextlib.suppress(ProtocolError):  # Attempt 0 also holds rosters and models.
-                if (count := len(verify_renewals(authority_key, data))) > latest_count:
+                if (count := count_entries(data)) > latest_count:
                     signed_renewals, latest_count = data, count
     return signed_renewals
 
@@ -80,8 +100,8 @@ def merge_renewals(
 
         return max(signed_renewals, key=rank_renewal)
 
-    merged = first | second
-    for name, signed_renewal in first.items():
-        if merged[name] != signed_renewal:
-            merged[name] = select_renewal(signed_renewal, merged[name])
+    merged = dict(second)
+    for name, signed_renewal in first.items():  # `trim_renewals` keeps the last entries.
+        other = merged.pop(name, signed_renewal)
+        merged[name] = other if other == signed_renewal else select_renewal(signed_renewal, other)
     return merged

@@ -26,6 +26,7 @@ from secagg.administration.authority.record import (
     lock_authority,
     write_authority_state,
 )
+from secagg.administration.control.admissible_changes import require_installable_policy
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.watermark import Watermark
@@ -240,6 +241,7 @@ async def commit_job_decision(
             if installed := _find_undone_policy(selected, status):
                 selected = _continue_from_policy(authority, selected, installed)
             decision = decide(authority, selected)
+            await require_installable_policy(client, selected, decision.state)
             if installed:
                 note = (
                     "The authority's record had another policy, from before a restore. This "

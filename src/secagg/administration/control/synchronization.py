@@ -4,10 +4,12 @@ A change is stored first and sent second. If sending fails, the record is ahead 
 the next change or `secagg authority sync` sends it, except for a revocation that ends the quorum.
 """
 
+import contextlib
 import dataclasses
 import functools
 import os
 from collections.abc import Callable, Collection
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -31,7 +33,8 @@ from secagg.administration.authority.record import (
     read_authority_state,
     write_authority_state,
 )
-from secagg.administration.authority.renewals import merge_renewals
+from secagg.administration.authority.renewals import merge_renewals, trim_renewals
+from secagg.administration.control.admissible_changes import require_installable_policy
 from secagg.administration.control.earlier_site_keys import adopt_earlier_site_keys
 from secagg.administration.control.jobs import merge_reported_incarnations, synchronize_jobs
 from secagg.administration.control.running_majority import describe_deferral, list_deferred_replicas
@@ -45,6 +48,7 @@ from secagg.protocol.operations import ChangeCredentials, ChangeMembership, Clus
 from secagg.protocol.wire import compute_digest
 
 Decide = Callable[[Authority, AuthorityState], Decision]
+CommandT = TypeVar("CommandT", ChangeMembership, ChangeCredentials)
 _FORK_REMEDY = (
     "this authority directory is an outdated copy that was changed with --offline. "
     "Restore the backup again and run `secagg authority sync` before any other command"
@@ -129,6 +133,7 @@ async def commit_decision(
                 ) from None
             if current_state != state:
                 decision = decide(authority, current_state)
+            await require_installable_policy(client, current_state, decision.state)
             state = authority.write_state(decision.state)
             deferred_names = await list_deferred_replicas(client, status, state, checked_names)
             await _send_documents(client, status, _omit_revocations(state, deferred_names))
@@ -211,7 +216,10 @@ async def _adopt_later_documents(
     if needs_new_incarnation(state, status):
         if status.roster_digest != compute_digest(state.signed_roster):
             # Restored versions can name this digest, which a new serial number would change.
-            await client.send_command(ChangeMembership(state.signed_roster, state.signed_policy))
+            command = ChangeMembership(state.signed_roster, state.signed_policy)
+            failure = await _send_or_reduce(client, command, ChangeMembership(state.signed_roster))
+            if failure and not failure.has_revocations:
+                raise failure.error
         state = _confirm_recovery(state, status, load_authority, notes)
     state = await _adopt_renewals(client, status.renewals_digest, state, load_authority)
     state = adopt_certificates(state, load_authority, notes)
@@ -243,6 +251,9 @@ async def _adopt_renewals(
     state: AuthorityState,
     load_authority: Callable[[], Authority],
 ) -> AuthorityState:
+    if (fitting := trim_renewals(state.renewals)) != state.renewals:  # 0.4.0 had no limit.
+        signed_renewals = sign_renewals(load_authority().signing_key, fitting)
+        state = replace(state, signed_renewals=signed_renewals, sufficient_renewals_digests=())
     if digest is None or digest == compute_digest(state.signed_renewals or b""):
         return state
     try:
@@ -251,7 +262,7 @@ async def _adopt_renewals(
         return state  # The cluster has lost its list, so the recorded one withdraws nothing.
     authority_key = state.operator_config.authority_key
     installed = verify_renewals(authority_key, signed_renewals)
-    merged = merge_renewals(authority_key, state.roster, state.renewals, installed)
+    merged = trim_renewals(merge_renewals(authority_key, state.roster, state.renewals, installed))
     if merged != installed:
         if merged == state.renewals:
             return state
@@ -321,19 +332,51 @@ def _is_successor(roster: Roster, earlier_roster: Roster) -> bool:
 async def _send_documents(
     client: ClusterClient, status: ClusterStatus, state: AuthorityState
 ) -> None:
+    """A document that the cluster refuses keeps no revocation from it.
+
+    The revocations of operators come last, because one may be that of this client's key.
+    """
     has_roster = status.roster_digest == compute_digest(state.signed_roster)
-    command = ChangeMembership(
+    membership = ChangeMembership(
         None if has_roster else state.signed_roster,
         None if status.signed_policy == state.signed_policy else state.signed_policy,
         find_unsent_incarnation(state, status),
     )
-    try:
-        if command != ChangeMembership():
-            await client.send_command(command)
-        if credentials := _find_new_credentials(state, status):
-            await client.send_command(credentials)
-    except SecaggError as error:
+    credentials = _find_new_credentials(state, status) or ChangeCredentials()
+    failures = [
+        await _send_or_reduce(client, membership, ChangeMembership(membership.signed_roster)),
+        await _send_or_reduce(
+            client, credentials, ChangeCredentials(credentials.signed_revocations)
+        ),
+    ]
+    if errors := [str(failure.error) for failure in failures if failure]:
+        has_revocations = all(failure.has_revocations for failure in failures if failure)
         raise UnavailableError(
-            f"the change is signed and recorded, but the cluster did not confirm it: {error}. "
-            "Repeat this command, or run `secagg authority sync`"
-        ) from None
+            "the change is signed and recorded, but the cluster did not confirm "
+            f"{'all of it, although it has every revocation' if has_revocations else 'it'}: "
+            f"{'; '.join(dict.fromkeys(errors))}. Repeat this command, or run "
+            "`secagg authority sync`"
+        )
+
+
+class _Failure(NamedTuple):
+    error: SecaggError
+    has_revocations: bool
+
+
+async def _send_or_reduce(
+    client: ClusterClient, command: CommandT, revocations: CommandT
+) -> _Failure | None:
+    """If `command` fails, send only `revocations`, which is its part that revokes keys."""
+    empty_command = type(command)()
+    try:
+        if command != empty_command:
+            await client.send_command(command)
+        return None
+    except SecaggError as error:
+        if revocations in (command, empty_command):
+            return _Failure(error, has_revocations=revocations == empty_command)
+        with contextlib.suppress(SecaggError):
+            await client.send_command(revocations)
+            return _Failure(error, has_revocations=True)
+        return _Failure(error, has_revocations=False)

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
 from secagg.administration.authority.groups import add_evaluation_groups
+from secagg.administration.authority.membership import validate_roster_size
 from secagg.administration.authority.nodes import create_node_config, write_node_directory
 from secagg.administration.authority.policy import (
     derive_policy,
@@ -123,6 +124,7 @@ def create_federation(
             signed_roster=sign_document(authority.signing_key, roster),
             settings=initial_settings,
         )
+        validate_roster_size(genesis.signed_roster)
         nodes, worker_count = {}, values.get("worker_count")
         for address in replicas:
             node = staging.get_node_directory(address.name)

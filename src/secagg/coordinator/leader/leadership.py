@@ -23,7 +23,7 @@ from secagg.concurrency import (
     wait_until_cancelled,
 )
 from secagg.coordinator.archive.votes import VOTE_PATH
-from secagg.coordinator.http import MAX_COMMAND_BYTES, create_response, parse_integer, read_body
+from secagg.coordinator.http import create_response, parse_integer, read_body
 from secagg.coordinator.job_routes import add_job_paths, parse_job_name
 from secagg.coordinator.job_tasks import run_for_each_job
 from secagg.coordinator.leader.aggregators import AggregatorRegistry
@@ -46,7 +46,13 @@ from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.archive import ArchiveVote
 from secagg.protocol.health import Degradations, Judge, NodeSample
 from secagg.protocol.jobs import DEFAULT_JOB, describe_unknown_job
-from secagg.protocol.operations import AuditPage, AuditRecord, ClusterStatus, OperatorCommand
+from secagg.protocol.operations import (
+    MAX_COMMAND_BYTES,
+    AuditPage,
+    AuditRecord,
+    ClusterStatus,
+    OperatorCommand,
+)
 from secagg.protocol.rounds.joint_draw import JointDraw
 from secagg.protocol.rounds.state import Checkpoint, get_audit_key
 from secagg.protocol.rounds.transitions import Proposal, claim_leadership

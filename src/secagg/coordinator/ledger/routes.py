@@ -4,10 +4,11 @@ import asyncio
 
 from aiohttp import web
 
-from secagg.coordinator.http import MAX_COMMAND_BYTES, create_response, parse_integer, read_body
+from secagg.coordinator.http import create_response, parse_integer, read_body
 from secagg.coordinator.ledger.messages import LEDGER_PATH, TailOffer, TailReceipt
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.errors import UnavailableError
+from secagg.protocol.operations import MAX_COMMAND_BYTES
 from secagg.protocol.wire import decode
 from secagg.storage.ledger.entry import EntryId, decode_entry, parse_entry_id
 from secagg.transport.errors import ErrorCode, RequestError

@@ -9,7 +9,6 @@ from aiohttp.typedefs import Handler
 
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.http import (
-    MAX_COMMAND_BYTES,
     create_response,
     parse_digest,
     parse_integer,
@@ -31,7 +30,7 @@ from secagg.errors import UnavailableError
 from secagg.protocol.incarnation import MAX_ATTEMPT, RecoveryMark
 from secagg.protocol.jobs import get_job_path
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.operations import AttemptRecord
+from secagg.protocol.operations import MAX_COMMAND_BYTES, AttemptRecord
 from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
 from secagg.protocol.rounds.state import get_attempt_key
 from secagg.protocol.tags import TagList

@@ -29,6 +29,6 @@ def describe_oversized_reports(policy: Policy, model: Model) -> str | None:
             return (
                 f"with sample_size={policy.sample_size} and tensor_count={len(model.tensors)}, "
                 f"{message} has {byte_count} bytes, expected at most {max_bytes}. Use fewer "
-                "tensors, or float32 instead of float64"
+                "tensors, float32 instead of float64, or another sample_size"
             )
     return None
