@@ -16,6 +16,8 @@ from secagg.site.trainer_state import CUSTOM_STATE_NAME, STATE_FILE_NAMES, State
 from secagg.site.trainers import state_generations
 from secagg.site.trainers.state_generations import MAX_GENERATION_COUNT
 from secagg.site.trainers.state_store import StateStore
+from tests.support.commands import run_command
+from tests.support.federations import create_small_federation
 
 
 @pytest.fixture(autouse=True)
@@ -312,3 +314,21 @@ def test_generations_make_room_on_a_full_disk(tmp_path, monkeypatch):
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
 
     assert run_calls(tmp_path, 1) == [9, 10]
+
+
+@pytest.mark.parametrize("job", ["default", "demand"])
+def test_restore_by_root_leaves_every_file_to_the_sites_user(job, tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a file to another user")
+    federation = create_small_federation(tmp_path / "federation")
+    site = federation.get_site_directory(federation.site_ids[0])
+    (job_directory := site.get_job_directory(job)).mkdir(parents=True, exist_ok=True)
+    run_calls(job_directory, 3)
+    Agent(job_directory).begin_call()
+    for path in (site.path, *site.path.rglob("*")):
+        os.chown(path, 65534, 65534)
+
+    run_command("site", "state", "restore", site.path, 1, "--job", job)
+
+    assert [path for path in site.path.rglob("*") if path.stat().st_uid != 65534] == []
+    assert read_directory(job_directory / "trainer") == b"00000000"

@@ -87,11 +87,12 @@ def restore_generation(
     from secagg.site.trainer_state import StateFile
     from secagg.site.trainers.state_generations import list_state_files
     from secagg.site.trainers.state_store import StateStore
+    from secagg.storage.ownership import preserve_owner
 
     site = require_site_directory(directory)
     store = StateStore(site.get_job_directory(job))
     generations = store.generations
-    with open_guard(site.data_directory, job):
+    with preserve_owner(site.data_directory), open_guard(site.data_directory, job):
         store.recover_state()
         by_number = {item.number: item for item in generations.list_generations()}
         if (generation := by_number.get(number)) is not None and list_state_files(generation.path):

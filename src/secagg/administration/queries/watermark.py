@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import os
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,6 +22,7 @@ from secagg.storage.files import (
     sync_directory,
     write_state_file,
 )
+from secagg.storage.ownership import preserve_owner
 
 
 class _Record(wire.Document, frozen=True):
@@ -35,23 +35,6 @@ class _Record(wire.Document, frozen=True):
     jobs, so only the record of the default job has it."""
     tags_changed_at: int = 0
     """The highest `TagList.changed_at` seen."""
-
-
-@contextlib.contextmanager
-def _preserve_owner(data_directory: Path) -> Iterator[None]:
-    """Give what root creates to the owner of its parent, who could otherwise not open it."""
-    try:
-        yield
-    finally:
-        if os.geteuid() == 0:
-            patterns = ("*", "jobs/*", "jobs/*/*")
-            children = (path for pattern in patterns for path in data_directory.glob(pattern))
-            for path in (data_directory, *children):
-                with contextlib.suppress(FileNotFoundError, PermissionError):
-                    parent, status = path.parent.stat(), path.lstat()
-                    is_hard_link = path.is_file() and status.st_nlink > 1
-                    if status.st_uid == 0 != parent.st_uid and not is_hard_link:
-                        os.lchown(path, parent.st_uid, parent.st_gid)
 
 
 @dataclass(frozen=True)
@@ -93,7 +76,7 @@ class Watermark:
     def _lock_record(self) -> Iterator[None]:
         create_directory(self.path.parent)
         with (
-            _preserve_owner(self.directory.data_directory),
+            preserve_owner(self.directory.data_directory),
             self.path.with_suffix(".lock").open("a") as lock_file,
         ):
             fcntl.flock(lock_file, fcntl.LOCK_EX)
@@ -149,7 +132,7 @@ async def accept_lost_versions(
     """
     watermark, job_directory = Watermark(directory, job), directory.get_job_directory(job)
     with (
-        _preserve_owner(directory.data_directory),
+        preserve_owner(directory.data_directory),
         open_guard(directory.data_directory, job) as guard,
     ):
         previous_version = watermark.read_version()

@@ -80,6 +80,8 @@ def _copy_file(source_path: Path, target_path: Path) -> None:
     try:
         shutil.copy2(source_path, target_path)
         with target_path.open("rb") as file:
+            if os.geteuid() == 0 and (status := source_path.stat()).st_uid:
+                os.fchown(file.fileno(), status.st_uid, status.st_gid)
             os.fsync(file.fileno())
     except OSError:
         target_path.unlink(missing_ok=True)
