@@ -1,5 +1,8 @@
 """The production site from its report to its upload, against a mock coordinator."""
 
+import asyncio
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -399,3 +402,51 @@ def test_upload_uses_a_connection_that_was_opened_before_the_plan(scenario):
 
     upload_ports = {port for path, port in scenario.client_ports if "uploads" in path}
     assert upload_ports == {dict(scenario.client_ports)["/v1/head"]}
+
+
+def record_verdicts(scenario, magnitude):
+    """Return the verdicts on the trainer's calls. An acceptance has the number of uploads."""
+    events, verdicts = [], mock.Mock()
+
+    async def accept_call():
+        await asyncio.sleep(0.05)
+        events.append(("accept", len(scenario.uploads)))
+
+    def create_observed_update(model, context):
+        update = TrainedUpdate(model, TrainResult({"weight": np.full(4, 1.0, np.float32)}, 100))
+        update.magnitudes, update.verdicts = [magnitude], verdicts
+        return update
+
+    verdicts.accept_call = accept_call
+    verdicts.reject_call = lambda is_retained: events.append(("reject", is_retained))
+    scenario.create_update = create_observed_update
+    return events
+
+
+def test_state_is_committed_before_each_upload_and_retained_with_a_sent_update(scenario):
+    async def script():
+        await scenario.close_upload()
+        open_retry(scenario)
+        await scenario.advance_to_phase(Phase.SIZE_REVEAL)
+        digest = scenario.rounds.run.state.digest
+        await scenario.exchange(LimitsRequest(digest, {Size.SAMPLE_COUNT: 1.0}))
+        open_retry(scenario)
+        await scenario.close_upload()
+
+    events = record_verdicts(scenario, 1.0)
+    scenario.run_script(script)
+    assert events == [("accept", 0), ("reject", True), ("accept", 1)]
+
+
+def test_unencodable_update_fails_its_call_and_is_trained_again(scenario):
+    async def script():
+        await scenario.close_shares()
+        answer = await scenario.exchange(scenario.get_request(ReportRequest))
+        assert answer.reason is WithdrawalReason.TRAINING_FAILED
+        open_retry(scenario)
+        set_result(scenario, 1.0)
+        await scenario.close_upload()
+
+    events = record_verdicts(scenario, 1e300)
+    scenario.run_script(script)
+    assert (events, len(scenario.trained_models)) == ([("reject", False)], 2)
