@@ -3,6 +3,8 @@
 import pytest
 
 from secagg import RestartRequiredError, TrainContext
+from secagg.configuration import get_job_directory
+from secagg.errors import ConfigurationError
 from secagg.protocol.vector.model import Model
 from secagg.site.trainer_state import PYTORCH_STATE_NAME
 from tests.adapters.test_pytorch_state import (
@@ -21,7 +23,8 @@ def create_caller(tmp_path, create_function=adapter.create_trainer, function=inc
     site_function = create_function(module, function, exclude=EXCLUDE)
 
     def run_call(job="default"):
-        (directory := tmp_path / job).mkdir(exist_ok=True)
+        directory = get_job_directory(tmp_path, job) / "trainer"
+        directory.mkdir(parents=True, exist_ok=True)
         context = TrainContext("site-1", 0, 0.0, directory)
         return site_function(Model(path.read_bytes()).copy_arrays(), context)
 
@@ -41,7 +44,7 @@ def test_each_job_continues_from_its_own_entries(has_earlier_process, tmp_path):
 
 
 def test_replaced_state_file_is_loaded(tmp_path):
-    train, state_path = create_caller(tmp_path), tmp_path / "default" / PYTORCH_STATE_NAME
+    train, state_path = create_caller(tmp_path), tmp_path / "trainer" / PYTORCH_STATE_NAME
     train()
     first_state = state_path.read_bytes()
     train()
@@ -73,3 +76,24 @@ def test_tensor_that_another_job_created_requires_a_restart(tmp_path):
         with pytest.raises(RestartRequiredError, match=r"local\.mean"):
             train("trial")
     assert train().sample_count == 1
+
+
+def test_load_model_needs_the_job_once_another_job_has_entries(tmp_path):
+    def load_bias(directory, **options):
+        module, path = create_counter(), tmp_path / "model.safetensors"
+        adapter.load_model(
+            module, path, exclude=EXCLUDE, data_directory=tmp_path / directory, **options
+        )
+        return module["local"].bias.item()
+
+    train = create_caller(tmp_path)
+    train()
+    assert load_bias("trainer") == 1
+    train("demand")
+    train("demand")
+
+    with pytest.raises(ConfigurationError, match=r"\['default', 'demand'\].*job=NAME"):
+        load_bias("trainer")
+    assert load_bias("jobs/demand/trainer") == 2
+    for directory in ("trainer", "jobs/demand/trainer"):
+        assert [load_bias(directory, job=job) for job in ("default", "demand")] == [1, 2]

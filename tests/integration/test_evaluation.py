@@ -49,35 +49,55 @@ def evaluate(model, context):
 
 if __name__ == "__main__":
     trainer = train if sys.argv[2] == "train" else None
-    secagg.Site(sys.argv[1]).run(trainer, tasks={"describe": describe}, evaluator=evaluate)
+    functions = {"tasks": {"describe": describe}, "evaluator": evaluate}
+    secagg.Site(sys.argv[1]).run(trainer, job=sys.argv[3], **functions)
 """
-FUNCTION_OPTIONS = ["--task", "describe=store:describe", "--evaluator", "store:evaluate"]
+
+
+@pytest.fixture(scope="module", params=["default", "demand"])
+def job(request):
+    return request.param
 
 
 @pytest.fixture(scope="module")
-def federation(tmp_path_factory):
-    """Three of five sites train. Two sites use the Python API, one of them without a trainer."""
+def federation(tmp_path_factory, job):
+    """Three of five sites train. Two sites use the Python API, one of them without a trainer.
+
+    Beside another job, `default` is paused and has a model of another layout.
+    """
     path = tmp_path_factory.mktemp("evaluation")
     (path / "store.py").write_text(SITE_SOURCE)
-    settings = {"round_seconds": 120, "back_to_back": True, "max_versions": 14, "sample_size": 3}
-    federation = create_small_federation(
-        path / "federation", 5, model=MODEL, settings=settings, frozen_patterns=["base"]
-    )
+    settings = {"round_seconds": 120, "back_to_back": "true", "max_versions": 14, "sample_size": 3}
+    options = {"model": MODEL, "settings": settings, "frozen_patterns": ["base"]}
+    if job != "default":
+        options = {"model": {"other": np.zeros(3)}, "settings": {"paused": True}}
+    federation = create_small_federation(path / "federation", 5, **options)
     sites = [federation.get_site_directory(site_id).path for site_id in federation.site_ids]
+    functions = ["--task", "describe=store:describe", "--evaluator", f"{job}=store:evaluate"]
+    trainer = "--trainer=store:train" if job == "default" else f"--job={job}=store:train"
     commands = [
-        [sys.executable, "store.py", sites[0], "train"],
-        [*COMMAND, "site", "run", sites[1], "--trainer", "store:train", *FUNCTION_OPTIONS],
-        [*COMMAND, "site", "run", sites[2], "--trainer", "store:train", *FUNCTION_OPTIONS],
-        [sys.executable, "store.py", sites[3], "evaluate"],
-        [*COMMAND, "site", "run", sites[4], *FUNCTION_OPTIONS],
+        [sys.executable, "store.py", sites[0], "train", job],
+        [*COMMAND, "site", "run", sites[1], trainer, *functions],
+        [*COMMAND, "site", "run", sites[2], trainer, *functions],
+        [sys.executable, "store.py", sites[3], "evaluate", job],
+        [*COMMAND, "site", "run", sites[4], *functions],
     ]
     with LocalCluster(federation.path) as cluster, contextlib.ExitStack() as stack:
         cluster.start_all_nodes()
+        if job != "default":
+            save_model(MODEL, model_path := path / "model.safetensors")
+            run_command(
+                *("job", "create", federation.path, job, "--model", model_path, "--frozen=base"),
+                *(
+                    "--accept-disclosure",
+                    *(f"--set={name}={item}" for name, item in settings.items()),
+                ),
+            )
         for site, command in zip(sites, commands, strict=True):
             log = stack.enter_context((site / "site.log").open("w"))
             process = stack.enter_context(subprocess.Popen(command, cwd=path, stderr=log))
             stack.callback(process.kill)
-        client = Client(federation.path, timeout_seconds=120)
+        client = Client(federation.path, job=job, timeout_seconds=120)
         wait_until(lambda: client.get_version().version == 14, "version 14 exists")
         command = ("sum", federation.path, "--task", "describe")
         wait_until(
@@ -90,8 +110,8 @@ def get_error(weight, base=BASE):
     return (weight + base.sum(dtype=float)) / 2
 
 
-def test_sum_is_exact_whatever_the_sites_types_and_key_order(federation):
-    result = Client(federation.path).sum("describe")
+def test_sum_is_exact_whatever_the_sites_types_and_key_order(federation, job):
+    result = Client(federation.path, job=job).sum("describe")
 
     assert {name: array.item() for name, array in result.sums.items()} == {
         "count": 5 * 2**63 + 15,
@@ -100,8 +120,8 @@ def test_sum_is_exact_whatever_the_sites_types_and_key_order(federation):
     assert result.site_ids == list(federation.site_ids)
 
 
-def test_site_with_a_value_out_of_range_withdraws(federation):
-    client = Client(federation.path)
+def test_site_with_a_value_out_of_range_withdraws(federation, job):
+    client = Client(federation.path, job=job)
 
     result = client.sum("describe", config={"overflow": np.int64(5)}, accepts_disclosure=True)
     with pytest.raises(SecaggError, match="invalid value: site-5"):
@@ -113,15 +133,15 @@ def test_site_with_a_value_out_of_range_withdraws(federation):
     assert "7.31" not in log
 
 
-def test_versions_tags_and_files_are_compared_in_one_sum(federation, tmp_path):
+def test_versions_tags_and_files_are_compared_in_one_sum(federation, job, tmp_path):
     save_model(MODEL | {"weight": np.full(2, 0.5)}, same_base := tmp_path / "same.safetensors")
     save_model(MODEL | {"base": 2 * BASE}, other_base := tmp_path / "other.safetensors")
-    run_command("model", "tag", federation.path, "production", 2)
-    cache_path = federation.get_site_directory("site-2").data_directory / "model"
+    run_command("model", "tag", federation.path, "--job", job, "production", 2)
+    cache_path = federation.get_site_directory("site-2").get_job_directory(job) / "model"
     cached_files = sorted(cache_path.iterdir())
 
     evaluation = read_json_output(
-        *("evaluate", federation.path, "--version", 0, "--version", "production"),
+        *("evaluate", federation.path, "--job", job, "--version", 0, "--version", "production"),
         *("--file", same_base, "--file", other_base),
     )
 
@@ -132,17 +152,21 @@ def test_versions_tags_and_files_are_compared_in_one_sum(federation, tmp_path):
         (None, {"error": get_error(0.5), "none": None, "seen": 0}),
         (None, {"error": get_error(0, 2 * BASE), "none": None, "seen": 0}),
     ]
-    assert evaluation in read_json_output("evaluations", federation.path / "sites/site-4")
-    assert "undefined" in run_command("evaluations", federation.path).stdout
+    assert evaluation in read_json_output(
+        "evaluations", federation.path / "sites/site-4", "--job", job
+    )
+    assert "undefined" in run_command("evaluations", federation.path, "--job", job).stdout
     assert sorted(cache_path.iterdir()) == cached_files
 
 
-def test_corrupt_files_of_a_site_are_not_evaluated(federation):
-    client = Client(federation.path)
+def test_corrupt_files_of_a_site_are_not_evaluated(federation, job):
+    client = Client(federation.path, job=job)
     client.evaluate(0)
-    [frozen_path] = federation.get_site_directory("site-5").data_directory.glob("evaluation/*")
-    [model_path] = federation.get_site_directory("site-2").data_directory.glob(
-        "model/*.safetensors"
+    [frozen_path] = (
+        federation.get_site_directory("site-5").get_job_directory(job).glob("evaluation/*")
+    )
+    [model_path] = (
+        federation.get_site_directory("site-2").get_job_directory(job).glob("model/*.safetensors")
     )
     for path in (frozen_path, model_path):
         path.write_bytes(path.read_bytes()[:-1] + b"\x42")
@@ -163,32 +187,42 @@ def test_corrupt_files_of_a_site_are_not_evaluated(federation):
         ({"weight": np.zeros(2)}, "base is removed"),
     ],
 )
-def test_candidate_with_another_layout_is_refused(federation, tmp_path, arrays, expected_message):
+def test_candidate_with_another_layout_is_refused(
+    federation, job, tmp_path, arrays, expected_message
+):
     save_model(arrays, path := tmp_path / "candidate.safetensors")
 
     with pytest.raises(ConfigurationError, match=expected_message):
-        Client(federation.path).evaluate(files=path)
+        Client(federation.path, job=job).evaluate(files=path)
 
 
 @pytest.mark.parametrize(
     ("selection", "expected_message"),
     [("99", "99"), ("-1", "-1"), ("staging", "'staging' does not exist"), ("other=1", "no job")],
 )
-def test_unknown_version_is_refused(federation, selection, expected_message):
+def test_unknown_version_is_refused(federation, job, selection, expected_message):
     assert expected_message in read_error_output(
-        "evaluate", federation.path, "--version", selection
+        "evaluate", federation.path, "--job", job, "--version", selection
     )
 
 
-def test_training_and_scheduled_evaluations_continue_beside_a_hung_task(federation):
-    client = Client(federation.path)
+def test_training_and_scheduled_evaluations_continue_beside_a_hung_task(federation, job):
+    client = Client(federation.path, job=job)
     command = [*COMMAND, "sum", federation.path, "--task", "describe", "--config", "hang=true"]
     with subprocess.Popen([*command, "--task-timeout", "600"]) as process:
         try:
             wait_until(
                 lambda: len(list(federation.path.parent.glob("hung-*"))) == 5, "every task hangs"
             )
-            run_command("settings", "set", federation.path, "evaluate_every=2", "max_versions=18")
+            run_command(
+                "settings",
+                "set",
+                federation.path,
+                "--job",
+                job,
+                "evaluate_every=2",
+                "max_versions=18",
+            )
             wait_until(lambda: 18 in list_scheduled_errors(client), "version 18 is evaluated")
             assert process.poll() is None
         finally:

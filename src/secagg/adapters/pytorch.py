@@ -24,11 +24,19 @@ from secagg.adapters.pytorch_frozen import FrozenChecksums, select_frozen_names
 from secagg.adapters.pytorch_loading import load_tensors
 from secagg.adapters.pytorch_reuse import ReuseGuard
 from secagg.adapters.pytorch_state import ExcludedState
+from secagg.configuration import get_job_directory, list_stored_jobs
 from secagg.errors import ConfigurationError
 from secagg.model_parts import FROZEN_NAMES_KEY
+from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 from secagg.site.processes.trainer_host import require_finite_model
 from secagg.site.trainer_state import PYTORCH_STATE_NAME, get_call_outcome
-from secagg.site.training import InvalidResultError, TrainContext, Trainer, TrainResult
+from secagg.site.training import (
+    TRAINER_DIRECTORY_NAME,
+    InvalidResultError,
+    TrainContext,
+    Trainer,
+    TrainResult,
+)
 
 ModuleT = TypeVar("ModuleT", bound=torch.nn.Module)
 FitResult = int | tuple[int, Mapping[str, float]]
@@ -126,16 +134,44 @@ def load_model(
     *,
     exclude: Sequence[str] = (),
     data_directory: str | os.PathLike[str] | None = None,
+    job: str | None = None,
 ) -> None:
     """Load a file from `secagg model get` into `module`.
 
     With a site's `TrainContext.data_directory`, also load the excluded entries that it trained.
+    If that is `data/trainer` and other jobs have saved entries too, `job` must name the model's.
     """
     load_tensors(module, load_file(os.fspath(path)), exclude)
     if data_directory is not None:
-        directory = Path(data_directory)
+        directory = _select_state_directory(Path(data_directory), job)
         if ExcludedState(module, exclude).restore_entries(directory) is None:
             raise ConfigurationError(f"data_directory={directory} holds no {PYTORCH_STATE_NAME}")
+
+
+def _select_state_directory(directory: Path, job: str | None) -> Path:
+    """A model file does not name its job, and another job's entries may have the same shapes."""
+    data_directory = directory.absolute().parent
+    if directory.absolute().name != TRAINER_DIRECTORY_NAME:
+        return directory
+    if data_directory.parent.name == "jobs":
+        if job is None:
+            return directory
+        data_directory = data_directory.parent.parent
+    if job is not None:
+        return get_job_directory(data_directory, validate_job_name(job)) / TRAINER_DIRECTORY_NAME
+    jobs = [
+        name
+        for name in list_stored_jobs(data_directory)
+        if (
+            get_job_directory(data_directory, name) / TRAINER_DIRECTORY_NAME / PYTORCH_STATE_NAME
+        ).exists()
+    ]
+    if set(jobs) - {DEFAULT_JOB}:
+        raise ConfigurationError(
+            f"the site of data_directory={directory} has saved entries of the jobs {jobs}; "
+            "pass the model's job to load_model as job=NAME"
+        )
+    return directory
 
 
 def _unpack_fit_result(result: Any) -> tuple[int, Mapping[str, Any]]:

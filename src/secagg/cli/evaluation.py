@@ -33,6 +33,7 @@ from secagg.cli.tasks import (
     TaskTimeout,
     create_status_printer,
 )
+from secagg.errors import ConfigurationError
 from secagg.protocol.jobs import DEFAULT_JOB
 
 if TYPE_CHECKING:
@@ -93,7 +94,8 @@ def evaluate_models(
     job: Annotated[
         str | None,
         typer.Option(
-            metavar="NAME", help="Whose evaluators run. Default: the first --version's job."
+            metavar="NAME",
+            help="The job of each --version without one (default: default), and of each --file.",
         ),
     ] = None,
     config: Annotated[
@@ -137,8 +139,11 @@ def evaluate_models(
         dp_delta=dp_delta,
         is_exact=is_exact,
     )
-    if job is None and versions:
-        job = split_selection(versions[0])[0]
+    if job is None and versions and paths:
+        jobs = {split_selection(item)[0] for item in versions}
+        if len(jobs) > 1 and None not in jobs:
+            raise ConfigurationError("the versions are of several jobs; pass --job for the files")
+        job = None if None in jobs else jobs.pop()
     result = run_with_client(
         directory,
         timeout,

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from secagg.administration.control.model_comparison import (
     CurrentModel,
     compare_models,
@@ -11,12 +13,13 @@ from secagg.administration.control.model_comparison import (
 from secagg.administration.control.tasks import TaskOptions, run_task
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.evaluations import qualify_label
 from secagg.administration.queries.tasks import TaskResult
 from secagg.errors import ConfigurationError
 from secagg.model_files import load_model
 from secagg.model_parts import read_frozen_names, split_model
 from secagg.protocol.archive import is_version_archived
-from secagg.protocol.membership import TrainerConfig, verify_policy
+from secagg.protocol.membership import Policy, TrainerConfig, verify_policy
 from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.tasks.records import TaskStatus
 from secagg.protocol.tasks.request import (
@@ -50,42 +53,63 @@ async def run_evaluation(
 ) -> TaskResult:
     """Without `selections` and `paths`, evaluate the newest version.
 
-    The evaluators of the client's job get its trainers' configuration, overridden by `config`.
+    Files, and versions without a job, are of the client's job. Each job's evaluators get its
+    trainers' configuration, overridden by `config`.
     """
     selections, paths = list(dict.fromkeys(selections)), list(dict.fromkeys(paths))
     if (model_count := len(selections) + len(paths)) > MAX_MODEL_COUNT:
         raise ConfigurationError(f"{model_count} models, expected at most {MAX_MODEL_COUNT}")
-    status, head = await client.get_status(), await client.get_manifest()
-    policy = verify_policy(client.directory.config.authority_key, status.signed_policy, client.job)
     if model_count == 0:
-        selections = [str(head.version)]
+        selections = [str((await client.get_manifest()).version)]
     models = [await _resolve_version(client, selection) for selection in selections]
-    for model in models:
-        if model.version and (model.job or model.version < head.version):
-            job_client = client.select_job(model.job or client.job)
-            await _verify_archived_model(job_client, model.version, model.model)
     files: dict[BlobRef, BytesLike] = {}
     if paths:
-        references = [CurrentModel(head, is_pending=False)]
-        if status.signed_base:
+        references = [CurrentModel(await client.get_manifest(), is_pending=False)]
+        if (await client.get_status()).signed_base:
             references.append(await get_current_model(client))
         models += await _load_candidates(client, references, paths, files)
+    jobs = dict.fromkeys(item.job or client.job for item in models)
+    policies = {job: await _fetch_policy(client.select_job(job)) for job in jobs}
+    # One sum has one set of privacy parameters, so it takes those with the most noise.
+    noise = {
+        job: item.dp_noise_multiplier or 0 for job, item in policies.items() if item.is_private
+    }
+    job = max(jobs, key=lambda job: (noise.get(job, -1), job == client.job))
+    configs = {name: policy.trainer_config | config for name, policy in policies.items()}
+    request_config = configs.pop(job)
     return await run_task(
-        client,
+        client.select_job(job),
         directory,
         EVALUATION_NAME,
-        models=models,
+        models=[_qualify_model(item, client.job, job, configs) for item in models],
         files=files,
-        config=policy.trainer_config | config,
+        config=request_config,
         options=options,
         report_status=report_status,
     )
 
 
+async def _fetch_policy(client: ClusterClient) -> Policy:
+    status = await client.get_status()
+    return verify_policy(client.directory.config.authority_key, status.signed_policy, client.job)
+
+
+def _qualify_model(
+    model: TaskModel, client_job: str, request_job: str, configs: dict[str, TrainerConfig]
+) -> TaskModel:
+    """Make `model` relative to `request_job`. A job's first model pops its `configs` entry."""
+    if (job := model.job or client_job) == request_job:
+        return replace(model, job=None)
+    label = qualify_label(model.label, job)
+    return replace(model, label=label, job=job, config=configs.pop(job, None))
+
+
 async def _resolve_version(client: ClusterClient, selection: str) -> TaskModel:
     job, version = split_selection(selection)
-    job = None if job == client.job else job
-    manifest = await (client if job is None else client.select_job(job)).get_manifest(version)
+    job_client = client if job is None else client.select_job(job)
+    manifest = await job_client.get_manifest(version)
+    if 0 < manifest.version < (await job_client.get_manifest()).version:
+        await _verify_archived_model(job_client, manifest.version, manifest.model)
     return TaskModel(selection, manifest.version, manifest.model, manifest.frozen, job)
 
 

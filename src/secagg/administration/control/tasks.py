@@ -119,6 +119,7 @@ def _create_request(
     policy: Policy,
     state: AuthorityState,
     roster: Roster,
+    head_version: int = 0,
 ) -> TaskRequest:
     """The authority's own policies decide, because a node could serve one with less privacy."""
     policies = {job: state.select_job(job).policy for job in (DEFAULT_JOB, *state.jobs)}
@@ -144,6 +145,7 @@ def _create_request(
         min_roster_serial=roster.serial,
         privacy=derive_task_privacy(options, policy, list(policies.values()), len(models)),
         waives_privacy=options.is_exact,
+        version=head_version,
     )
     request = apply_private_threat_model(
         request, list(policies.values()), has_explicit_colluder_count=colluder_count is not None
@@ -182,7 +184,9 @@ async def _sign_request(
             raise ConfigurationError(
                 "the cluster lacks the newest roster; run `secagg authority sync` first"
             )
-        request = _create_request(name, models, config, options, policy, state, roster)
+        request = _create_request(
+            name, models, config, options, policy, state, roster, status.head_version
+        )
         return request, sign_payload(authority.signing_key, "task", encode(request))
 
 

@@ -14,7 +14,7 @@ from secagg.transport.errors import RequestError
 @dataclass(frozen=True)
 class ModelMetrics:
     label: str
-    """The version, tag or file as the request named it."""
+    """The version, tag or file as the request named it. A list adds the name of another job."""
     job: str
     version: int | None
     """None for a candidate file, and if a recovery has given the number to another model."""
@@ -30,7 +30,7 @@ class ModelMetrics:
 class Evaluation:
     task_id: str
     job: str
-    """Whose evaluators computed it."""
+    """Whose privacy parameters it has. Each model was scored by its own job's evaluators."""
     ended_at: datetime
     is_scheduled: bool
     """Whether `evaluate_every` started it."""
@@ -39,6 +39,10 @@ class Evaluation:
     """The sites whose sums give the metrics of every model."""
     failure: str | None = None
     """Why a listed evaluation has neither sites nor metrics."""
+
+
+def qualify_label(label: str, job: str) -> str:
+    return f"{job}={label.removeprefix(f'{job}=')}"
 
 
 def describe_evaluation(record: TaskRecord, result: TaskResult | None) -> Evaluation:
@@ -69,7 +73,7 @@ def describe_evaluation(record: TaskRecord, result: TaskResult | None) -> Evalua
 
 
 async def list_evaluation_records(client: ClusterClient) -> list[TaskRecord]:
-    """Return those that ran the evaluators of the client's job, or hold one of its versions."""
+    """Return those that hold a model of the client's job."""
     return [
         record
         for record in await list_task_records(client)
@@ -92,10 +96,12 @@ async def list_evaluations(client: ClusterClient) -> list[Evaluation]:
             for item in await client.select_job(job).list_manifests():
                 digests[job, item.manifest.version] = item.manifest.model.digest.hex()
 
-    def mark_if_discarded(model: ModelMetrics) -> ModelMetrics:
+    def label_model(model: ModelMetrics) -> ModelMetrics:
         """A version above the head keeps its number, because the replica may only lag."""
+        if model.job != client.job:
+            model = replace(model, label=qualify_label(model.label, model.job))
         if digests.get((model.job, model.version), model.digest) == model.digest:
             return model
         return replace(model, label=f"{model.label} (discarded)", version=None)
 
-    return [replace(item, models=[*map(mark_if_discarded, item.models)]) for item in evaluations]
+    return [replace(item, models=[*map(label_model, item.models)]) for item in evaluations]

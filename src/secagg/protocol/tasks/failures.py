@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster
 from secagg.protocol.tasks.records import TaskExclusion
 from secagg.protocol.tasks.request import TaskRequest
@@ -74,6 +75,8 @@ def describe_failure(
     lines = [cause, *(f"  {line}" for line in describe_exclusions(roster, exclusions))]
     if TaskExclusion.NOT_OFFERED in exclusions:
         option = "--evaluator " if request.is_evaluation else f"--task {request.name}="
+        if (jobs := request.list_model_jobs()) not in ([], [DEFAULT_JOB]):
+            option = "MODULE:FUNCTION ".join(f"--evaluator {job}=" for job in jobs)
         lines.append(f"A site takes part with `secagg site run ... {option}MODULE:FUNCTION`.")
     if TaskExclusion.PRIVACY_BUDGET in exclusions:
         lines.append("See `secagg privacy report`. A larger noise multiplier costs less budget.")

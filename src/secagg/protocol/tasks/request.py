@@ -58,7 +58,10 @@ class TaskModel(Document, frozen=True):
     model: BlobRef
     frozen: BlobRef | None = None
     job: JobName | None = None
-    """Whose version or frozen part this is, if not of the request's job."""
+    """Whose version or frozen part this is, if not of the request's job. That job's evaluator
+    scores it, with that job's saved state."""
+    config: TrainerConfig | None = None
+    """Replaces the request's for every model of `job`. Only the first of them holds it."""
 
 
 class TaskPrivacy(Document, frozen=True, kw_only=True):
@@ -87,7 +90,7 @@ class TaskRequest(Document, frozen=True, kw_only=True):
     federation_id: str
     task_id: TaskId
     job: JobName
-    """Whose evaluators run an evaluation. A sum takes only its privacy parameters from the job."""
+    """The job of the privacy parameters, of a sum's saved state, and of a model without a job."""
     name: Annotated[str, msgspec.Meta(pattern=rf"\A{_NAME_PATTERN}\Z")]
     models: Annotated[tuple[TaskModel, ...], msgspec.Meta(max_length=MAX_MODEL_COUNT)] = ()
     config: TrainerConfig = {}  # noqa: RUF012 - msgspec copies the default
@@ -106,6 +109,8 @@ class TaskRequest(Document, frozen=True, kw_only=True):
     privacy: TaskPrivacy | None = None
     waives_privacy: bool = False
     """Whether sites that have spent part of a privacy budget take part without noise."""
+    version: Count = 0
+    """A sum's `context.version`. It is signed, so that a coordinator cannot vary it by site."""
 
     @property
     def is_evaluation(self) -> bool:
@@ -119,6 +124,13 @@ class TaskRequest(Document, frozen=True, kw_only=True):
     def min_sample_size(self) -> int:
         """At least two honest sites remain in a sum."""
         return max(MIN_SAMPLE_SIZE, self.min_site_count, self.max_colluding_sites + 2)
+
+    def list_model_jobs(self) -> list[str]:
+        return list(dict.fromkeys(item.job or self.job for item in self.models))
+
+    def get_config(self, job: str) -> TrainerConfig:
+        configs = (item.config for item in self.models if item.job == job)
+        return next((config for config in configs if config is not None), self.config)
 
     def list_uploaded_files(self) -> list[BlobRef]:
         blobs = (blob for item in self.models for blob in (item.model, item.frozen))

@@ -63,9 +63,10 @@ def parse_function_options(
 def create_function_commands(
     tasks: Mapping[str, Function], evaluators: Mapping[str, Function], jobs: Sequence[str]
 ) -> list[TrainerCommand]:
-    """A task reads the `data_directory` of the first of the site's `jobs`."""
+    """A task's job is `default` if the site runs that, and otherwise the site's first job."""
     _require_main_guard()
-    first_job = next(iter([*jobs, *evaluators]), DEFAULT_JOB)
+    names = list(jobs or evaluators or [DEFAULT_JOB])
+    first_job = DEFAULT_JOB if DEFAULT_JOB in names else names[0]
     return [
         replace(_create_command(item, Role.TASK), task=validate_task_name(name), job=first_job)
         for name, item in tasks.items()

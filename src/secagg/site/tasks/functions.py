@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import shutil
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 
 from secagg.concurrency import run_in_thread_to_completion
 from secagg.configuration import ClientDirectory
 from secagg.protocol.evaluation import join_model_metrics
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.messages import WithdrawalReason
 from secagg.protocol.task_values import EncodedValues
 from secagg.protocol.tasks.request import TaskModel, TaskRequest
@@ -44,22 +45,27 @@ class ProcessFunctions:
 
     def has_function(self, request: TaskRequest) -> bool:
         if request.is_evaluation:
-            return request.job in self._functions.evaluators
+            return self._functions.evaluators.keys() >= set(request.list_model_jobs())
         return request.name in self._functions.tasks
 
     async def compute_values(self, call: TaskCall) -> EncodedValues:
         request = call.request
         if not request.is_evaluation:
             client = self._functions.tasks[request.name]
-            async with self._open_snapshot(client.command.job) as view:
-                context = self._create_context(call, None, view)
+            job = client.command.job if request.job == DEFAULT_JOB else request.job
+            async with self._open_snapshot(job) as view:
+                context = self._create_context(call, job, request.version, view)
                 return await client.call_function(context, None, _get_budget_seconds(request))
-        async with self._evaluation_locks[request.job], self._open_snapshot(request.job) as view:
+        async with self._evaluation_locks[request.job], contextlib.AsyncExitStack() as stack:
+            views = {
+                job: await stack.enter_async_context(self._open_snapshot(job))
+                for job in request.list_model_jobs()
+            }
             models = EvaluationModels(call.job, self._directory.get_job_directory(request.job))
             results, errors = [], []
             for item in request.models:
                 try:
-                    results.append(await self._evaluate_model(call, models, item, view))
+                    results.append(await self._evaluate_model(call, models, item, views))
                 except TrainerError as error:
                     if request.privacy is None or error.reason is _TIMED_OUT:
                         raise
@@ -69,12 +75,16 @@ class ProcessFunctions:
         return await asyncio.to_thread(join_model_metrics, results)
 
     async def _evaluate_model(
-        self, call: TaskCall, models: EvaluationModels, item: TaskModel, view: StateView
+        self,
+        call: TaskCall,
+        models: EvaluationModels,
+        item: TaskModel,
+        views: Mapping[str, StateView],
     ) -> EncodedValues:
-        model = await models.fetch_model(item)
-        context = self._create_context(call, item.version, view)
+        model, job = await models.fetch_model(item), item.job or call.request.job
+        context = self._create_context(call, job, item.version or 0, views[job])
         try:
-            return await self._functions.evaluators[call.request.job].call_function(
+            return await self._functions.evaluators[job].call_function(
                 context, model, _get_budget_seconds(call.request)
             )
         except TrainerError as error:
@@ -94,16 +104,12 @@ class ProcessFunctions:
                     lambda: shutil.rmtree(views[0].directory, ignore_errors=True)
                 )
 
-    def _create_context(self, call: TaskCall, version: int | None, view: StateView) -> TrainContext:
-        """A sum and a candidate get version 0, because a coordinator could vary the newest one."""
-        site_id = self._directory.config.name
+    def _create_context(
+        self, call: TaskCall, job: str, version: int, view: StateView
+    ) -> TrainContext:
+        site_id, config = self._directory.config.name, call.request.get_config(job)
         return TrainContext(
-            site_id,
-            version or 0,
-            call.deadline,
-            view.data_directory,
-            call.request.config,
-            state_view=view,
+            site_id, version, call.deadline, view.data_directory, config, state_view=view
         )
 
 

@@ -37,7 +37,7 @@ class TaskFunctions(Protocol):
     def evaluator_jobs(self) -> Collection[str]: ...
 
     def has_function(self, request: TaskRequest) -> bool:
-        """Whether the site's owner has named this task, or an evaluator for its job."""
+        """Whether the site's owner has named this task, or an evaluator for each model's job."""
 
     async def compute_values(self, call: TaskCall) -> EncodedValues:
         """Called at most once for a task, but concurrently for several.
