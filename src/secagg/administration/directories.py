@@ -8,7 +8,7 @@ from pathlib import Path
 
 from secagg.configuration import ClientDirectory, NodeDirectory
 from secagg.errors import ConfigurationError
-from secagg.storage.files import lock_directory, sync_directory
+from secagg.storage.files import create_directory, lock_directory, sync_directory
 
 _STAGING_NAME = ".incomplete"
 _COMMITTED_NAME = ".complete"
@@ -105,7 +105,7 @@ def create_directory_atomically(path: Path) -> Iterator[Path]:
     if path.exists() and not path.is_dir():
         raise _create_existence_error(path)
     missing_paths = [parent for parent in (path, *path.parents) if not parent.exists()]
-    path.mkdir(parents=True, exist_ok=True)
+    create_directory(path, 0o777)
     staging_path, committed_path = path / _STAGING_NAME, path / _COMMITTED_NAME
     with lock_directory(path, f"{path} already exists and is in use; choose another path"):
         if committed_path.exists():

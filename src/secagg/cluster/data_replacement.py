@@ -18,7 +18,7 @@ from secagg.cluster.copied_entries import undo_uncommitted_copy
 from secagg.cluster.status import get_service_user_id
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
-from secagg.storage.files import lock_directory, read_state_file, sync_directory
+from secagg.storage.files import create_directory, lock_directory, read_state_file, sync_directory
 
 _PARTIAL_NAME = "replacement.partial"
 _COMMITTED_NAME = "replacement"
@@ -95,7 +95,7 @@ def finish_replacement(node: NodeDirectory) -> None:
     plan = msgspec.json.decode(read_state_file(committed.path / _PLAN_NAME), type=_Plan)
     archive_path = directory / plan.archive_name
     for name in plan.replaced_names:
-        archive_path.mkdir(mode=0o700, exist_ok=True)
+        create_directory(archive_path)
         # A plan of format 2 also names the staging directory, which may be a mount point.
         if name != node.staging_directory.name and not os.path.lexists(archive_path / name):
             copy_path = committed.path / name  # Exists only for a mount point.

@@ -9,6 +9,7 @@ import msgspec
 import psutil
 
 from secagg.configuration import NodeDirectory
+from secagg.storage.files import create_directory
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +76,7 @@ class StatusWriter:
         logger.info("supervisor is %s%s", state, reason and f": {reason}")
         temporary_path = self._path.with_suffix(".new")
         try:
-            self._path.parent.mkdir(parents=True, exist_ok=True)
+            create_directory(self._path.parent)
             temporary_path.write_bytes(msgspec.json.encode(status))
             temporary_path.replace(self._path)
         except OSError as error:

@@ -34,7 +34,7 @@ from secagg.site.tasks.interface import JobAccess
 from secagg.site.trainers.training_time import TrainingTime
 from secagg.site.trainers.update_source import UpdateSource
 from secagg.site.training import TRAINER_DIRECTORY_NAME, UpdateProducer
-from secagg.storage.files import delete_temporary_files
+from secagg.storage.files import create_directory, delete_temporary_files
 from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
@@ -115,7 +115,7 @@ class JobAgent:
             self._downloader.restart_refresh,
         )
         trainer_directory = job_directory.absolute() / TRAINER_DIRECTORY_NAME
-        trainer_directory.mkdir(mode=0o700, exist_ok=True)
+        create_directory(trainer_directory)
         delete_temporary_files(job_directory)
         delete_temporary_files(trainer_directory)
         self._updates = UpdateSource(

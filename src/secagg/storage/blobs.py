@@ -30,9 +30,11 @@ from secagg.errors import ProtocolError, UnavailableError
 from secagg.protocol.wire import DIGEST_BYTES, BlobRef, BytesLike, compute_digest, create_blob_ref
 from secagg.storage.files import (
     TEMPORARY_SUFFIX,
+    create_directory,
     evict_cached_pages,
     start_writeback,
     sync_directory,
+    sync_parents,
     write_durably,
 )
 
@@ -45,6 +47,8 @@ _REPAIR_REQUEST_PATTERN = re.compile(r"([0-9]+)-([0-9a-f]{64})\.repair")
 _RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 PIECE_BYTES = 2**20
 _LOCK_TIMEOUT_SECONDS = 60.0
+_PARENT_DEPTH = 4
+"""The deepest store is `NODE_DIRECTORY/data/jobs/NAME/blobs`."""
 _MAX_READER_COUNT = 1024
 _MAX_LARGE_READ_COUNT = 2
 """Dozens of threads that each read and hash a share table would starve the event loop."""
@@ -140,7 +144,6 @@ class BlobWriter:
     def __init__(self, directory: Path, attempt: int, expected_digest: bytes | None) -> None:
         self._directory, self._attempt = directory / str(attempt), attempt
         self._expected_digest = expected_digest
-        self._directory.mkdir(parents=True, exist_ok=True)
         descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, ".", self._directory)
         self._temporary_path = Path(name)
         self._file = open(descriptor, "wb")  # noqa: SIM115 - see `close`
@@ -190,6 +193,7 @@ class BlobStore:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        self._has_durable_path = False
         self._readers: dict[Path, BlobReader] = {}
         self._large_read_semaphore = threading.Semaphore(_MAX_LARGE_READ_COUNT)
 
@@ -208,7 +212,16 @@ class BlobStore:
             return self.get_path(blob.attempt, blob.digest).stat().st_ino
         return None
 
+    def _create_attempt_directory(self, attempt: int) -> None:
+        """Its name is durable after an fsync of `directory`, whose own path is durable at once."""
+        create_directory(self.directory)
+        if not self._has_durable_path:
+            sync_parents(self.directory, _PARENT_DEPTH)
+            self._has_durable_path = True
+        (self.directory / str(attempt)).mkdir(exist_ok=True)
+
     def create_writer(self, attempt: int, expected_digest: bytes | None) -> BlobWriter:
+        self._create_attempt_directory(attempt)
         return BlobWriter(self.directory, attempt, expected_digest)
 
     def write_blob(self, attempt: int, data: BytesLike) -> BlobRef:
@@ -218,9 +231,8 @@ class BlobStore:
 
     def write_known_blob(self, blob: BlobRef, data: BytesLike) -> None:
         """`blob` must have been computed from `data`."""
-        path = self.get_path(blob.attempt, blob.digest)
-        path.parent.mkdir(parents=True, exist_ok=True)
-        write_durably(path, data)
+        self._create_attempt_directory(blob.attempt)
+        write_durably(self.get_path(blob.attempt, blob.digest), data)
         sync_directory(self.directory)
 
     def read_unverified_blobs(self, blobs: list[BlobRef]) -> list[bytes]:
@@ -260,7 +272,7 @@ class BlobStore:
         It only saves transfers. After `timeout_seconds`, the body runs without it.
         """
         path = self.get_path(blob.attempt, blob.digest).with_suffix(_LOCK_SUFFIX)
-        await asyncio.to_thread(path.parent.mkdir, parents=True, exist_ok=True)
+        await asyncio.to_thread(self._create_attempt_directory, blob.attempt)
         with await asyncio.to_thread(path.open, "wb") as file:
             deadline = get_monotonic_time() + timeout_seconds
             while not (is_held := _try_lock(file.fileno(), fcntl.LOCK_EX)):
@@ -356,10 +368,11 @@ class BlobStore:
         """Exempt the files from `prune_attempt` for ever, even if the store loses their version."""
         paths = (self.get_path(attempt, digest).with_suffix(PUBLISHED_SUFFIX) for digest in digests)
         if new_paths := [path for path in paths if not path.exists()]:
-            new_paths[0].parent.mkdir(parents=True, exist_ok=True)
+            self._create_attempt_directory(attempt)
             for path in new_paths:
                 path.touch()
             sync_directory(new_paths[0].parent)
+            sync_directory(self.directory)
 
     def prune_attempt(self, attempt: int, kept_digests: Collection[bytes]) -> None:
         """Delete the files of an ended attempt, except those of `kept_digests`."""

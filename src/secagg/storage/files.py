@@ -50,12 +50,24 @@ def read_from_disk(path: Path) -> bytes:
     return path.read_bytes()
 
 
-def create_directory(path: Path) -> None:
-    """Create `path` and its missing parents for their owner only, and make their names durable."""
+def create_directory(path: Path, mode: int = 0o700) -> None:
+    """Create `path` and its missing parents with `mode`, and make their names durable.
+
+    Use it also for a cache that may create a parent of durable files: a later call skips the fsync.
+    """
     if not path.is_dir():
-        create_directory(path.parent)
-        path.mkdir(mode=0o700, exist_ok=True)
+        create_directory(path.parent, mode)
+        path.mkdir(mode=mode, exist_ok=True)
         sync_directory(path.parent)
+
+
+def sync_parents(path: Path, depth: int) -> None:
+    """Make `path` durable even if the process that created it has not reached its fsync."""
+    for parent in path.absolute().parents[:depth]:
+        with contextlib.suppress(PermissionError):  # This user has not created it.
+            sync_directory(parent)
+        if parent.is_mount():
+            return
 
 
 def sync_directory(path: Path) -> None:

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest
 from secagg.storage.blobs import BlobStore
-from secagg.storage.files import read_from_disk, sync_directory, write_durably
+from secagg.storage.files import create_directory, read_from_disk, write_durably
 
 _MAX_BLOCK_COUNT = 32
 _SECTOR_BYTES = 4096
@@ -51,9 +51,7 @@ def write_parity(store: BlobStore, blob: BlobRef, data: BytesLike) -> None:
     if has_intact_parity(store, blob, data):
         return
     path = get_parity_path(store, blob)
-    if not path.parent.exists():
-        path.parent.mkdir()
-        sync_directory(path.parent.parent)
+    create_directory(path.parent)
     write_durably(path, _compute_parity(data))
 
 

@@ -40,7 +40,7 @@ from secagg.identity.certificates import (
 )
 from secagg.identity.issuance import CertificateRequest
 from secagg.identity.revocations import store_revocations, store_site_keys, store_unsent_revocations
-from secagg.storage.files import write_durably
+from secagg.storage.files import create_directory, write_durably
 
 
 def create_node_config(
@@ -80,7 +80,8 @@ def write_node_directory(
     min_issue_time_ns: int = 0,
 ) -> NodeRecord:
     """Write everything except `data/`. Without `has_key`, the node must enroll by request."""
-    directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_directory(directory.path.parent, 0o777)
+    create_directory(directory.path)
     public_files = {
         directory.config_path: encode_config(config),
         directory.genesis_path: genesis,

@@ -27,6 +27,7 @@ from secagg.storage.blobs import BlobStore
 from secagg.storage.files import (
     CorruptFileError,
     acquire_lock,
+    create_directory,
     delete_temporary_files,
     read_from_disk,
     read_state_file,
@@ -236,7 +237,8 @@ class Backup:
     @contextlib.contextmanager
     def lock_for_writing(self) -> Iterator[None]:
         lock_path = self.path / "backup.lock"
-        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(self.path.parent, 0o777)
+        self.path.mkdir(mode=0o700, exist_ok=True)
         sync_directory(self.path.parent)
         names = {path.name for path in self.path.iterdir()} - {"lost+found"}
         if names and not names & {lock_path.name, self.index_path.name}:

@@ -139,7 +139,7 @@ async def accept_lost_versions(
         kept_directory = job_directory / "lost-versions"
         for file in list_model_files(job_directory / "model"):
             if file.version > version or guard.state.version_digest != digest:
-                kept_directory.mkdir(exist_ok=True)
+                create_directory(kept_directory)
                 file.path.rename(kept_directory / file.path.name)
                 sync_directory(kept_directory)
         await guard.reset_version(version, digest)

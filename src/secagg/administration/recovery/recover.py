@@ -70,6 +70,7 @@ from secagg.protocol.rounds.state import (
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.archive.groups import select_movable_groups
 from secagg.storage.blobs import BlobStore
+from secagg.storage.files import create_directory
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob
 from secagg.storage.ledger.chain import trace_chain
 from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
@@ -130,7 +131,7 @@ async def recover_from_disk(
     with lock_node_directory(node):
         finish_replacement(node)
         migrate_stopped_replica(node)
-        node.data_directory.mkdir(mode=0o700, exist_ok=True)
+        create_directory(node.data_directory)
         survey = await survey_replicas(node)
         summaries = {}
         for path, ledger in zip(source_paths, offered, strict=True):

@@ -251,7 +251,6 @@ def _copy_blobs(
 ) -> None:
     """Also copy the next version's certificate, which names a known sum on `version`."""
     store, items = open_job_blobs(node, backup.job), verified.history.manifests
-    node.data_directory.mkdir(mode=0o700, exist_ok=True)
     create_directory(node.get_job_directory(backup.job))
     model = items[version].manifest.model
     released = collect_released_blobs(

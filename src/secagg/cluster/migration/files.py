@@ -15,7 +15,7 @@ from pathlib import Path
 
 from secagg.configuration import NodeDirectory
 from secagg.storage.blobs import BlobStore
-from secagg.storage.files import sync_directory
+from secagg.storage.files import create_directory, sync_directory
 from secagg.storage.ledger.directory import LedgerDirectory
 from secagg.storage.ledger.entry import Entry
 
@@ -107,7 +107,7 @@ def _archive_paths(paths: Sequence[Path], archive_time: float, suffix: str = "")
     archive_name = _ARCHIVE_PREFIX + time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(archive_time))
     for path in filter(Path.exists, paths):
         archive = path.parent / (archive_name + suffix)  # `data/consensus` may be a mount point.
-        archive.mkdir(mode=0o700, exist_ok=True)
+        create_directory(archive)
         path.rename(archive / path.name)
         sync_directory(archive)
         sync_directory(path.parent)

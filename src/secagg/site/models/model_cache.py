@@ -15,6 +15,7 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, compute_digest, verify_digest
+from secagg.storage.files import create_directory
 
 
 class ModelCache(Protocol):
@@ -98,7 +99,7 @@ class DiskModelCache:
     """
 
     def __init__(self, directory: Path) -> None:
-        directory.mkdir(parents=True, exist_ok=True)
+        create_directory(directory)
         self._directory = directory
         self._held: _HeldModel | None = None
 

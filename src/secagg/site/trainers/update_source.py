@@ -35,6 +35,7 @@ from secagg.site.training import (
     UpdateProducer,
     get_verdicts,
 )
+from secagg.storage.files import create_directory
 
 logger = logging.getLogger(__name__)
 
@@ -206,7 +207,7 @@ class UpdateSource:
             self._site_id, base.version, deadline, self._trainer_directory, dict(config)
         )
         try:
-            self._trainer_directory.mkdir(mode=0o700, exist_ok=True)
+            create_directory(self._trainer_directory)
             whole_model = ModelWithFrozenPart(model.data, frozen_part) if frozen_part else model
             return model, await self._produce_update(whole_model, context)
         except Exception as error:

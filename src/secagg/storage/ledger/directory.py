@@ -147,10 +147,7 @@ class LedgerDirectory:
 
     def _create_directories(self) -> None:
         for path in self._write_paths:
-            for directory in (path.parent, path):
-                if not directory.is_dir():
-                    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-                    files.sync_directory(directory.parent)
+            files.create_directory(path)
 
 
 def open_node_ledger(node: NodeDirectory) -> LedgerDirectory:
