@@ -304,6 +304,26 @@ def test_refusal_names_no_missing_site_if_a_result_has_changed():
         assert "have trained again" in world.checker.attempts[-1].abort_message
 
 
+@pytest.mark.parametrize("lost_sites", [{0}, {0, 1, 2}])
+def test_site_without_its_record_repeats_no_opened_set(lost_sites):
+    """Only one result has changed, so the other sites without a record would not hide it."""
+    with open_world_with_aborted_vector(Layout(back_to_back=False)) as world:
+        change_results(world, {0})
+        for index in lost_sites:
+            (world.sites[index].directory.data_directory / "guard.bin").unlink()
+        for site in world.sites:
+            site.boot()
+
+        assert world.run_for(300, lambda: len(list_abort_reasons(world)) >= 4)
+
+        exclusions = world.checker.attempts[-1].exclusions
+        assert set(parse_indexes(exclusions[Exclusion.RESULT_UNKNOWN])) == lost_sites
+        assert world.checker.state.head_manifest.version == 1
+        world.checker._record_opened_vector = lambda run: None
+        call_client(world, lambda client: waive_known_sums(client, world.federation))
+        world.wait_for_version(2, 200)
+
+
 def test_sites_honor_the_waiver_of_the_authority():
     with open_world_with_aborted_vector(Layout(back_to_back=False)) as world:
         world.checker._record_opened_vector = lambda run: None

@@ -49,13 +49,23 @@ def test_file_of_format_3_keeps_its_sums_and_limits(tmp_path):
     assert read_guard_state(tmp_path).base_records[0] == expected
 
 
-def test_only_records_with_sums_outlive_their_head():
+def test_empty_record_does_not_outlive_its_head():
     own = BaseRecord(BaseId(1, b"head", b"own"), KnownSums((pack_indexes([0, 1, 2]),)))
     signed = BaseRecord(BaseId(1, b"head", b"signed"))
     following = BaseRecord(BaseId(2, b"next", b"own"))
 
     assert insert_record([own], signed) == (signed, own)
     assert insert_record([signed, own], following) == (following, own)
+
+
+def test_fingerprints_outlive_their_head_and_displace_no_sums():
+    revealed = BaseRecord(BaseId(0, b"0", b""), KnownSums((pack_indexes([0, 1, 2]),)))
+    records = (revealed,)
+    for version in range(1, 300):
+        base = BaseId(version, b"%d" % version, b"")
+        records = insert_record(records, BaseRecord(base, update_fingerprint=b"result"))
+
+    assert [item.base.version for item in records] == [299, 0, *range(298, 42, -1)]
 
 
 @pytest.mark.parametrize(("site_count", "expected_count"), [(10, 256), (8192, 8)])

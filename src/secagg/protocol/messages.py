@@ -63,6 +63,7 @@ class WithdrawalReason(StrEnum):
     OUTLIER = "outlier"
     DUPLICATE_IDENTITY = "duplicate_identity"
     RESULT_CHANGED = "result_changed"
+    RESULT_UNKNOWN = "result_unknown"
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
     FROZEN_PART_PENDING = "frozen_part_pending"

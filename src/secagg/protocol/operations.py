@@ -61,6 +61,8 @@ class Exclusion(StrEnum):
     DUPLICATE_IDENTITY = "duplicate_identity"
     RETRY_RULE = "retry_rule"
     RESULT_CHANGED = "result_changed"
+    RESULT_UNKNOWN = "result_unknown"
+    """An opened vector holds a result of the site, which has no record of it."""
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
     FROZEN_PART_PENDING = "frozen_part_pending"

@@ -73,6 +73,7 @@ REMEDY_BY_EXCLUSION = {
     Exclusion.DUPLICATE_IDENTITY: "stop the second process that uses each site's directory",
     Exclusion.RETRY_RULE: "reconnect the survivors of the last sum, or run `secagg retry allow`",
     Exclusion.RESULT_CHANGED: "if the retry aborts too, run `secagg retry allow`",
+    Exclusion.RESULT_UNKNOWN: "if the retry aborts too, run `secagg retry allow`",
     Exclusion.RESTARTED: "read in the logs of these sites why they restart",
     Exclusion.REFUSED_REQUEST: "read in the logs of these sites which request they refused",
     Exclusion.FROZEN_PART_PENDING: "wait until these sites have downloaded the frozen part; their "

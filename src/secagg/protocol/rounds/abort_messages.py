@@ -10,6 +10,8 @@ from secagg.protocol.rounds.view import RunView
 from secagg.protocol.vector.outliers import Size, describe_remedy
 from secagg.protocol.verdict import MAX_NAMED_SITE_COUNT
 
+_RETRAINED_EXCLUSIONS = {Exclusion.RESULT_CHANGED, Exclusion.RESULT_UNKNOWN}
+
 
 def _format_site_ids(site_ids: list[str]) -> str:
     omitted_count = len(site_ids) - MAX_NAMED_SITE_COUNT
@@ -77,7 +79,7 @@ def describe_retry_refusal(
     )
     remedy = (
         "The others have trained again and cannot send their earlier results, so"
-        if set(reasons) == {Exclusion.RESULT_CHANGED}
+        if (distinct_reasons := set(reasons)) and distinct_reasons <= _RETRAINED_EXCLUSIONS
         else "The retry leaves out more sites if it can spare them. Otherwise bring back the "
         "missing sites, or"
     )

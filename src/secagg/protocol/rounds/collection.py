@@ -27,6 +27,7 @@ _TRAINER_EXCLUSIONS = (
     Exclusion.TRAINER_CRASHED,
     Exclusion.OUTLIER,
     Exclusion.RESULT_CHANGED,
+    Exclusion.RESULT_UNKNOWN,
     Exclusion.FROZEN_PART_PENDING,
 )
 """Such a site cannot upload, but still serves on the committee."""

@@ -29,6 +29,7 @@ def derive_retry_state(
     )
     retry = replace(retry, timed_out_sites=timed_out_sites, deferred_sample=b"", deferred_sites=b"")
 
+    # An unknown result may be unchanged, and would then hide no other site's change.
     changed_sites = {
         sample[position]
         for position, item in exclusions.items()

@@ -38,10 +38,12 @@ def insert_record(records: Iterable[BaseRecord], record: BaseRecord) -> tuple[Ba
 
     A base under the same head is the head's own model or one that the authority signed. All are
     kept, or a coordinator could erase a record by alternating between two of them. An earlier
-    round runs again if a recovery loses its version, and then only the sites know its sums.
+    round runs again if a recovery loses its version, and then only the sites know its sums and
+    their own results. Records without sums have their own limit, so they displace no sums.
     """
     kept = [record]
     earlier: list[BaseRecord] = []
+    fingerprints: list[BaseRecord] = []
     set_bytes = 0
     for item in records:
         if item.base.head_digest == record.base.head_digest:
@@ -51,7 +53,9 @@ def insert_record(records: Iterable[BaseRecord], record: BaseRecord) -> tuple[Ba
             set_bytes += sum(map(len, item.sums.revealed_sets))
             if set_bytes <= MAX_EARLIER_SET_BYTES:
                 earlier.append(item)
-    return (*kept, *earlier[:MAX_EARLIER_RECORD_COUNT])
+        elif item.update_fingerprint is not None:
+            fingerprints.append(item)
+    return (*kept, *earlier[:MAX_EARLIER_RECORD_COUNT], *fingerprints[:MAX_EARLIER_RECORD_COUNT])
 
 
 def list_survivor_indexes(context: RunContext, statement: Statement) -> list[int]:

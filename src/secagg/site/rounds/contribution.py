@@ -174,13 +174,23 @@ class Contribution:
         fingerprint = base_records.compute_update_fingerprint(site.fingerprint_secret, *result)
         # A private sum has new noise, and a withdrawal would tell something about the result.
         requires_same_result = request.requires_same_result and not policy.is_private
-        if requires_same_result and record.update_fingerprint not in (None, fingerprint):
+        if requires_same_result and record.update_fingerprint is None:
+            logger.error(
+                "site %s stays out of the sum: an earlier sum on this base may hold another "
+                "result of its trainer, of which this directory has no record, and the two sums "
+                "would show the difference",
+                site.site_id,
+            )
+            return WithdrawalReason.RESULT_UNKNOWN
+        if requires_same_result and record.update_fingerprint != fingerprint:
             logger.error(
                 "site %s stays out of the sum: an earlier sum on this base holds another "
                 "result of its trainer, and the two sums would show the difference",
                 site.site_id,
             )
             return WithdrawalReason.RESULT_CHANGED
+        if policy.is_private:  # An exact sum under an earlier policy may hold the stored result.
+            fingerprint = record.update_fingerprint or fingerprint
         report = await asyncio.get_running_loop().run_in_executor(
             site.executor, self._participant.create_report, *result
         )

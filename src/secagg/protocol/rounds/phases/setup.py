@@ -66,9 +66,13 @@ class SetupPlanner(PhasePlanner):
             view.authority_key,
             state.base_id,
         )
+        sums, retry = state.known_sums.merge_sums(reported_sums), state.retry
+        if sums != state.known_sums:  # The acceptance did not consider the sites of the new sets.
+            retry = replace(retry, accepts_changed_results=False)
         state = replace(
             state,
-            revealed_sets=state.known_sums.merge_sums(reported_sums).revealed_sets,
+            revealed_sets=sums.revealed_sets,
+            retry=retry,
             next_sample=self._announce_next_sample(view, now),
         )
         return transitions.close_keys(
