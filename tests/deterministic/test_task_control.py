@@ -12,12 +12,15 @@ from secagg.errors import ConfigurationError
 from secagg.protocol.messages import Confirmation
 from secagg.protocol.rounds import site_heartbeats
 from secagg.protocol.tasks.messages import TaskAcceptance
+from secagg.protocol.tasks.records import TaskExclusion
+from secagg.protocol.wire import encode
 from secagg.site.rounds.privacy_budget import PrivacyBudget, Spending
+from secagg.storage.files import write_state_file
 from tests.deterministic import faults
 from tests.deterministic.federation import Layout
 from tests.deterministic.schedules import FOREVER_SECONDS
 from tests.deterministic.task_world import TASK, SiteFunctions
-from tests.deterministic.test_tasks import ALL_SITES, inject_once, open_running_world
+from tests.deterministic.test_tasks import ALL_SITES, inject_once, list_excluded, open_running_world
 
 
 @pytest.mark.parametrize("has_failover", [False, True])
@@ -99,3 +102,53 @@ def test_simultaneous_submissions_wait_for_the_authority_lock():
 
         with lock_authority_path(world.federation):
             world.call_client(submit_until_timeout)
+
+
+def run_private_task(world):
+    """The budget allows two uploads."""
+    options = {"dp_noise_multiplier": 1.0, "dp_max_epsilon": 8.0}
+    return world.wait_for_record(world.submit_task(dp_clip_norms="counts[3]=1", **options))
+
+
+def test_private_task_fails_after_two_charged_attempts_under_different_leaders():
+    with open_running_world() as world:
+        crashed_runs = set()
+
+        def crash_leader_once_per_run(index, answer):
+            if isinstance(answer, Confirmation) and answer.run not in crashed_runs:
+                crashed_runs.add(answer.run)
+                world.scheduler.call_later(0.0, lambda: faults.crash(world, world.leader, 2.0))
+
+        world.on_answer = crash_leader_once_per_run
+        options = {"dp_noise_multiplier": 1.0, "dp_max_epsilon": 20.0}
+
+        record = world.wait_for_record(world.submit_task(dp_clip_norms="counts[3]=1", **options))
+
+        assert "2 attempts spent privacy budget without a result" in record.failure
+
+
+def test_sites_without_their_own_counts_get_no_new_budget_and_no_exact_task():
+    with open_running_world() as world:
+        assert [run_private_task(world).site_count for _ in range(2)] == [9, 9]
+        for site in world.sites:
+            (site.directory.data_directory / "privacy-budget.bin").unlink()
+        faults.crash(world, world.leader, 2.0)
+
+        assert "without privacy budget" in run_private_task(world).failure
+        assert "refusing an exact sum" in world.wait_for_record(world.submit_task()).failure
+
+
+def test_report_and_next_leader_have_an_own_count_that_the_ledger_lacked():
+    with open_running_world() as world:
+        path = world.sites[0].directory.data_directory / "privacy-budget.bin"
+        write_state_file(path, encode(Spending(1.0, 2)))
+        world.run_for(70)
+        path.unlink()
+        faults.crash(world, world.leader, 2.0)
+
+        record = run_private_task(world)
+
+        assert list_excluded(record, TaskExclusion.PRIVACY_BUDGET) == {0}
+        report = world.call_client(build_privacy_report)
+        assert report.attempt_count == 1
+        assert report.site_epsilons[world.sites[0].name] == compute_epsilon(1.0, report.delta)

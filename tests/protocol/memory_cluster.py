@@ -19,6 +19,7 @@ from secagg.protocol.messages import (
 )
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.participant import Participant
+from secagg.protocol.privacy.account import SpendingAccount
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
@@ -72,6 +73,7 @@ class MemoryCluster:
         """The number of attempts that still abort after their vector is opened."""
 
         self.records = []
+        self.spending_records = []
         self.opened_sets = []
         """Of the current round."""
         self.now = 0.0
@@ -88,7 +90,8 @@ class MemoryCluster:
 
     def replace_leader(self):
         """Everything that is not committed is lost, and the nodes repeat the phase's requests."""
-        self.leader = Leader(self.view, self._generator, self.now)
+        self.spending = SpendingAccount(self.spending_records)
+        self.leader = Leader(self.view, self._generator, self.now, spending=self.spending)
         self._answered_steps.clear()
         for index in self._connected:
             self.leader.presence.connect_site(_LINK, index, self.now)
@@ -124,6 +127,10 @@ class MemoryCluster:
 
     def commit(self, proposal):
         previous, key = self.view, self._membership.authority_key
+        if proposal.spending is not None:
+            record = self.spending.charge_attempt(proposal.spending, previous.run.context.policy)
+            assert record is not None
+            self.spending_records.append(record)
         state = decode(encode(proposal.state), ClusterState)
         assert state == proposal.state
         self._blobs.update((blob.digest, bytes(data)) for blob, data in proposal.blobs)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import RevealRequest
+from secagg.protocol.privacy.account import SpendingAccount
 from secagg.protocol.privacy.clip_norms import parse_clip_norms
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.task_values import decode_sums, encode_values
@@ -94,6 +95,7 @@ class MemoryTask:
         """Every statement for which any member has revealed shares."""
         self.participants = {}
         self._contexts = {}
+        self.spending_records = []
         self.replace_leader()
 
     def replace_leader(self):
@@ -105,6 +107,7 @@ class MemoryTask:
             epoch=self.epoch,
             answer_timeout_seconds=ANSWER_TIMEOUT_SECONDS,
             now=self.now,
+            spending=SpendingAccount(self.spending_records, self.epoch),
         )
         self._answers = deque((index, TaskAcceptance()) for index in sorted(self.present_sites))
 
@@ -165,6 +168,8 @@ class MemoryTask:
                 leader.exclude_site(index, TaskExclusion.INVALID_ANSWER)
         if outcome := leader.plan_step(self.present_sites, self.now):
             return outcome
+        if record := leader.charge_attempt():
+            self.spending_records.append(record)
         for index in sorted(leader.take_due_sites()):
             for request in leader.build_requests(index):
                 if index in self.present_sites:

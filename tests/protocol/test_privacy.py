@@ -16,7 +16,6 @@ from secagg.protocol.messages import LimitsRequest
 from secagg.protocol.privacy.gaussian import DiscreteGaussian
 from secagg.protocol.privacy.quantization import PrivateQuantizer
 from secagg.protocol.privacy.scale import PrivateScale
-from secagg.protocol.privacy.spending import SpendingRecord
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.sharing.keys import MaskSeeds
@@ -26,7 +25,7 @@ from secagg.protocol.vector.encoding import WORD_BITS
 from secagg.protocol.vector.outliers import NO_LIMITS
 from secagg.protocol.vector.signs import ALL_SIGNS
 from secagg.protocol.vector.update import UpdateChangedError
-from secagg.protocol.wire import decode, unpack_indexes
+from secagg.protocol.wire import unpack_indexes
 from secagg.site.training import TrainResult
 from tests.protocol.membership_fixtures import get_membership
 from tests.protocol.memory_run import MemoryCoordinator, unmask_sum
@@ -204,7 +203,7 @@ def test_uploads_follow_the_reports_and_are_recorded():
     proposal = transitions.close_reports(coordinator.state, coordinator.run, bundles, {}, {}, 0.0)
 
     assert proposal.state.attempt.run.phase is Phase.UPLOAD
-    [record] = [decode(data, SpendingRecord) for data in proposal.records.values()]
+    record = proposal.spending
     assert (record.rho, unpack_indexes(record.sites)) == (1 / 8, [0, 1, 2, 3, 4])
 
 

@@ -144,7 +144,7 @@ def test_ratio_has_its_stated_deviation_or_is_undefined():
 
 
 def test_sum_has_its_stated_deviation_after_a_dropout_and_a_failover():
-    task = MemoryTask(12, privacy=create_privacy(f"values[{VALUE_COUNT}]=200", 0.1))
+    task = MemoryTask(12, privacy=create_privacy(f"values[{VALUE_COUNT}]=200", 0.1, 1000.0))
     generator = np.random.default_rng(0)
     task.arrays = [{"values": generator.normal(size=VALUE_COUNT) * index} for index in range(12)]
     request_types = set()

@@ -151,7 +151,7 @@ def allow_retry(
     """Allow a survivor set that nearly equals one already revealed on this base version.
 
     The difference of the two sums can expose the updates of the sites that are in only one set.
-    The authority signs the waiver.
+    The authority signs the waiver. It also continues a private job that waits after two aborts.
     """
     from secagg.administration.control.waivers import waive_known_sums
     from secagg.administration.directories import FederationDirectory

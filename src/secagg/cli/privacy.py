@@ -39,6 +39,11 @@ def show_report(
                 for job, item in report.private_jobs.items()
             ),
         )
+    if report.has_recovery:
+        print_line(
+            "The cluster was restored or recovered. Attempts whose records this lost count only "
+            "for the sites that have connected since."
+        )
     if report.other_jobs:
         print_line(f"Jobs without differential privacy: {', '.join(report.other_jobs)}.")
     if report.exact_task_count:

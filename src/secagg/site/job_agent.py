@@ -185,7 +185,7 @@ class JobAgent:
             process_ids=status.process_ids if status else (),
             signed_incarnation=known.signed_incarnation if is_other_recovery else b"",
             refuses_head=self._connection.is_ahead or self._has_other_history,
-            spent_rho=self._runs.privacy_budget.spending.rho,
+            spent_rho=self._runs.privacy_budget.read_spent_rho(),
             trainer_version=self._trainer_version,
             open_seconds=None if open_seconds == math.inf else open_seconds,
             **self._link.get_report_fields(),

@@ -18,6 +18,7 @@ from secagg.site.models.versions import VersionTracker
 from secagg.site.network.link import Link
 from secagg.site.observer import SiteObserver
 from secagg.site.rounds.guard import Guard
+from secagg.site.rounds.privacy_budget import PrivacyBudget
 from secagg.site.rounds.revoked_keys import ROSTER_FILE_NAME
 from secagg.site.tasks.interface import JobAccess
 from secagg.transport.errors import RequestError
@@ -39,6 +40,7 @@ class ObservingJob:
             observer,
             shared.executor,
         )
+        self._privacy_budget = PrivacyBudget(shared.directory.data_directory)
         link = Link(self._connection, observer, shared.link_state)
         self.access = JobAccess(self._connection, link, versions, guard)
 
@@ -47,6 +49,7 @@ class ObservingJob:
         return Report(
             certificate_expires_at=self._credentials.expires_at,
             process_ids=status.process_ids if status else (),
+            spent_rho=self._privacy_budget.read_spent_rho(),
             open_seconds=0.0,
         )
 

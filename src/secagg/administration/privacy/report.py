@@ -2,7 +2,7 @@
 
 import bisect
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,6 +14,7 @@ from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.tasks import list_task_records
 from secagg.errors import ConfigurationError
 from secagg.protocol.membership import Policy, Roster, verify_policy
+from secagg.protocol.privacy.account import SpendingAccount
 from secagg.protocol.privacy.scale import PrivateScale
 from secagg.protocol.privacy.spending import SpendingRecord, count_remaining_uploads, get_upload_rho
 from secagg.protocol.vector.encoding import WORD_BITS
@@ -44,6 +45,8 @@ class PrivacyReport:
     """The ended sums and evaluations without noise."""
     own_epsilon: float | None
     """By the count that the site of this directory keeps itself; None if it has none."""
+    has_recovery: bool
+    """If so, attempts that it lost count only for the sites that have connected since."""
 
 
 @dataclass(frozen=True)
@@ -71,17 +74,29 @@ def count_remaining_rounds(upload_counts: Sequence[int], sample_size: int) -> in
 
 
 def sum_spending(
-    records: Iterable[SpendingRecord], roster: Roster
+    records: Sequence[SpendingRecord], roster: Roster, own_rhos: Mapping[int, float] | None = None
 ) -> tuple[list[float], dict[str, float]]:
-    """Return the rho of each site by roster index, and that of each organization by name."""
+    """Return the rho of each site by roster index, and that of each organization by name.
+
+    Where own counts exceed the recorded attempts, an organization pays as if all of its sites with
+    such an excess had been in the same attempts. No other distribution costs more.
+    """
+    account = SpendingAccount(records)
+    for index, rho in (own_rhos or {}).items():
+        account.add_own_count(index, rho)
     names = list(Counter(entry.organization for entry in roster.sites))
     indexes = {name: index for index, name in enumerate(names)}
     owners = np.array([indexes[entry.organization] for entry in roster.sites])
-    site_rhos, organization_rhos = np.zeros(len(owners)), np.zeros(len(names))
+    charged_rhos, organization_rhos = np.zeros(len(owners)), np.zeros(len(names))
     for record in records:
         sites = unpack_index_array(record.sites)
-        site_rhos[sites] += record.rho
+        sites = sites[sites < len(owners)]  # A restored roster may lack later sites.
+        charged_rhos[sites] += record.rho
         organization_rhos += record.rho * np.bincount(owners[sites], minlength=len(names)) ** 2
+    site_rhos = np.array([account.get_rho(index) for index in range(len(owners))])
+    has_excess = ~np.isclose(site_rhos, charged_rhos, rtol=1e-9, atol=0)
+    excesses = np.bincount(owners, (site_rhos - charged_rhos) * has_excess, len(names))
+    organization_rhos += excesses * np.bincount(owners[has_excess], minlength=len(names))
     return site_rhos.tolist(), dict(zip(names, organization_rhos.tolist(), strict=True))
 
 
@@ -108,12 +123,14 @@ async def build_privacy_report(client: ClusterClient) -> PrivacyReport:
     def convert_rho(rho: float) -> float:
         return compute_epsilon(rho, delta) if rho else 0.0
 
-    site_rhos, organization_rhos = sum_spending(records, roster)
-    enrolled_rhos = [rho for index, rho in enumerate(site_rhos) if roster.is_enrolled(index)]
     own = PrivacyBudget(client.directory.data_directory).spending
+    own_index = roster.index_by_site_id.get(client.directory.config.name)
+    own_rhos = {} if own_index is None else {own_index: own.rho}
+    site_rhos, organization_rhos = sum_spending(records, roster, own_rhos)
+    enrolled_rhos = [rho for index, rho in enumerate(site_rhos) if roster.is_enrolled(index)]
     return PrivacyReport(
         delta=delta,
-        attempt_count=len(records),
+        attempt_count=sum(not record.own_rhos for record in records),
         site_epsilons={
             entry.site_id: convert_rho(rho)
             for entry, rho in zip(roster.sites, site_rhos, strict=True)
@@ -123,6 +140,7 @@ async def build_privacy_report(client: ClusterClient) -> PrivacyReport:
         other_jobs=[job for job in policies if job not in private],
         exact_task_count=task_privacies.count(None),
         own_epsilon=convert_rho(own.rho) if own.upload_count else None,
+        has_recovery=bool(status.recovery_nonce),
     )
 
 

@@ -16,7 +16,7 @@ from secagg.protocol.jobs import format_job_option
 from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion, NodeStatus
 from secagg.protocol.rounds.eligibility import can_fill_sample
-from secagg.protocol.rounds.scheduling import get_idle_seconds
+from secagg.protocol.rounds.scheduling import exceeds_charged_aborts, get_idle_seconds
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.trainer_version import describe_trainer_version
@@ -106,6 +106,8 @@ def list_training_problems(
     if state.settings.paused:
         remedy = f"run `secagg resume{format_job_option(state.job)}`"
         return [Problem(ProblemCode.PAUSED, "training is paused", remedy)]
+    if exceeds_charged_aborts(state):
+        return [_describe_charged_aborts(state, policy, roster)]
     idle_seconds = get_idle_seconds(state, now)
     if state.attempt is None and idle_seconds == float("inf"):
         return []
@@ -304,6 +306,21 @@ def _find_aborts(state: ClusterState, policy: Policy, roster: Roster) -> Problem
         remedies += _list_undo_remedies(state, policy)
     problem = replace(problem, cause=cause, remedy="; or ".join(remedies))
     return _name_sites(problem, roster, indexes)
+
+
+def _describe_charged_aborts(state: ClusterState, policy: Policy, roster: Roster) -> Problem:
+    problem = _find_aborts(state, policy, roster) or Problem(
+        ProblemCode.ATTEMPTS_ABORT,
+        "The leader's log has the causes",
+        "remove the cause of those aborts",
+    )
+    return replace(
+        problem,
+        cause=f"training waits, because {state.retry.charged_abort_count} attempts spent privacy "
+        f"budget without a version. {problem.cause}",
+        remedy=f"{problem.remedy}. Then run `secagg retry allow{format_job_option(state.job)}`",
+        severity=Verdict.STALLED,
+    )
 
 
 def _describe_outliers(problem: Problem, record: AttemptRecord, roster: Roster) -> Problem:

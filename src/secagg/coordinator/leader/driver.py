@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 import logging
 import math
@@ -38,6 +39,7 @@ from secagg.protocol.rounds.state import SUM_REVEAL_PHASES, Checkpoint, ClusterS
 from secagg.protocol.rounds.state_size import describe_oversized_change, describe_oversized_opening
 from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal
 from secagg.protocol.rounds.view import StateView
+from secagg.protocol.wire import encode
 
 logger = logging.getLogger(__name__)
 
@@ -76,7 +78,7 @@ class Driver:
         self._job = services.job
         self._inbox = hub.inboxes[services.job]
         self._get_time = services.follower.clock.get_time
-        self.leader = Leader(view, random.Random(), self._get_time(), joint_draw)
+        self.leader = Leader(view, random.Random(), self._get_time(), joint_draw, store.spending)
         if view.run is not None and view.run.state.digest == previous_hints.run:
             self.leader.presence.adopt_leases(previous_hints.lease_ends, self._get_time())
         if hub.has_unlinked_node:
@@ -307,6 +309,13 @@ class Driver:
             logger.warning("cannot close the phase yet: %s", str(error) or "its deadline passed")
             return False
         previous = self.leader.view
+        if step.spending is not None and previous.run is not None:
+            policy = previous.run.context.policy
+            if (spending := self._store.spending.charge_attempt(step.spending, policy)) is None:
+                return True  # Another job or a task took a site's last upload, so plan again.
+            step = dataclasses.replace(
+                step, records={**step.records, spending.key: encode(spending)}
+            )
         await self._store.commit_proposal(step, self._get_time())
         await self._load_committed_view()
         _log_transition(previous.state, self.leader.view)

@@ -32,6 +32,7 @@ from secagg.coordinator.leader.driver import Driver
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
 from secagg.coordinator.leader.reduced_shares import ReducedShareCache
+from secagg.coordinator.leader.spending import load_spending_account, record_own_counts
 from secagg.coordinator.leader.standby import StandbyDriver
 from secagg.coordinator.leader.state_store import StateRecord, StateStore
 from secagg.coordinator.leader.status import build_status
@@ -364,6 +365,7 @@ class Leadership:
                 upgrade = Proposal(other_record.state, records=other_record.upgrade_records)
                 await term.commit_proposal(upgrade, self._links.clock.get_time())
         await self._aggregators.load_records(writer)
+        term.spending = await load_spending_account(term)
         self._term = term
         self._tasks = TaskService(self._services, term, self._list_present_sites)
         await run_until_first_raises(
@@ -374,6 +376,7 @@ class Leadership:
             ),
             self._aggregators.run(writer),
             self._tasks.run(),
+            record_own_counts(term),
         )
 
     async def _drive_job(self, term: StateStore, job: str, previous_hints: Hints) -> NoReturn:

@@ -10,6 +10,7 @@ from secagg.concurrency import Notifier
 from secagg.coordinator.ledger.tail import SupersededError
 from secagg.coordinator.ledger.writer import LedgerWriter
 from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.privacy.account import SpendingAccount
 from secagg.protocol.rounds.state import ClusterState, FederationState, get_version_key
 from secagg.protocol.rounds.transitions import Proposal, stamp_state
 from secagg.protocol.rounds.upgrade import upgrade_state
@@ -47,6 +48,8 @@ class StateStore:
         self.federation: FederationState = max(states, key=lambda state: state.sequence_number)
         self.states = {state.job: state.adopt_federation(self.federation) for state in states}
         """By job. A value is replaced when the job's or the federation's record changes."""
+        self.spending = SpendingAccount()
+        """The leader replaces it by that of the ledger's records before any driver starts."""
         self.changed = Notifier()
         self.command_lock = asyncio.Lock()
         self.command_token = b""

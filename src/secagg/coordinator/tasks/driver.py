@@ -148,11 +148,11 @@ class TaskDriver:
         outcome = await asyncio.to_thread(
             leader.plan_step, self._list_present_sites(), links.clock.get_time()
         )
+        spending = leader.charge_attempt()
         for abort in leader.aborts[abort_count:]:
             logger.warning("an attempt of task %s aborted: %s", self.status.task_id, abort.cause)
-        if (attempt := leader.attempt) is not None and attempt.spending is not None:
-            await self._commit_spending(attempt.spending)
-            attempt.spending = None
+        if spending is not None:
+            await self._commit_spending(spending)
         return outcome
 
     def _process_frame(self, link: _Link, frame: RelayFrame) -> None:

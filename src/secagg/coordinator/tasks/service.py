@@ -299,6 +299,7 @@ class TaskService:
             epoch=self._term.federation.epoch,
             answer_timeout_seconds=timeout_seconds,
             now=self._links.clock.get_time(),
+            spending=self._term.spending,
         )
         driver = TaskDriver(
             leader, self._links, self._budget, self._list_present_sites, self._commit_spending

@@ -9,10 +9,16 @@ from secagg.protocol.membership import Policy
 from secagg.protocol.wire import Count, Document
 
 SPENDING_KEY_PREFIX = "secagg/privacy/"
+MAX_CHARGED_ABORT_COUNT = 2
+"""After this many aborts that have cost budget, a job waits for the operator and a task fails. One
+faulty site could otherwise make all others spend their whole budget without a result."""
 
 
 class SpendingRecord(Document, frozen=True, kw_only=True):
-    """The permanent record of one attempt whose sites were asked for private uploads."""
+    """The permanent record of one attempt whose sites were asked for private uploads.
+
+    With `own_rhos`, it is of no attempt, and holds sites' own counts; see `account.py`.
+    """
 
     job: JobName
     attempt: Count
@@ -21,9 +27,17 @@ class SpendingRecord(Document, frozen=True, kw_only=True):
     """Packed roster indexes. Each is charged, whether or not its upload arrived."""
     task_run: bytes = b""
     """The digest of a task's attempt, whose number is not unique. Empty for a round."""
+    task_id: bytes = b""
+    own_rhos: tuple[float, ...] = ()
+    """For each of `sites`: a lower bound of all that it had spent until this record."""
+    epoch: Count = 0
+    record_index: Count = 0
+    """These two order the records, also those of two histories. Both are 0 in format 4."""
 
     @property
     def key(self) -> str:
+        if self.record_index:
+            return f"{SPENDING_KEY_PREFIX}{self.job}/x{self.epoch:020d}-{self.record_index:012d}"
         name = f"task-{self.task_run.hex()}" if self.task_run else f"{self.attempt:020d}"
         return f"{SPENDING_KEY_PREFIX}{self.job}/{name}"
 

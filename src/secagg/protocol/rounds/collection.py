@@ -139,6 +139,17 @@ class PhaseCollection:
             self.pending.remove(position)
             self.outlier_sizes.pop(position, None)
 
+    def exclude_spent_sites(self) -> None:
+        """A site with a new or a copied directory would report, although its budget is spent."""
+        context = self.view.context
+        if self.view.state.phase is Phase.REPORT and context.policy.is_private:
+            withdrawal = Withdrawal(self.view.state.digest, WithdrawalReason.PRIVACY_BUDGET)
+            for position in (*self.pending, *self.answers):
+                if self._presence.spending.is_budget_spent(
+                    context.policy, context.sample[position]
+                ):
+                    self.add_answer(position, withdrawal)
+
     def _revokes_answer(self, answer: Answer) -> bool:
         if not isinstance(answer, Withdrawal):
             return False

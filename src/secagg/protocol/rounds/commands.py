@@ -95,7 +95,8 @@ def _apply_waiver(view: StateView, command: AllowRetry) -> ClusterState:
     state = view.state
     waivers = tuple(dict.fromkeys((*state.signed_waivers, command.signed_waiver)))
     sums = remove_waived_sums(state.known_sums, waivers, view.authority_key, state.base_id)
-    return replace(state, revealed_sets=sums.revealed_sets, signed_waivers=waivers)
+    retry = replace(state.retry, charged_abort_count=0)
+    return replace(state, revealed_sets=sums.revealed_sets, signed_waivers=waivers, retry=retry)
 
 
 def require_unrevoked_key(view: StateView, key_fingerprint: str) -> None:
@@ -166,6 +167,8 @@ def _change_membership(view: StateView, command: ChangeMembership) -> Proposal:
         if size_error and not view.report_size_error:
             raise ConfigurationError(size_error)
         state = replace(state, signed_policy=command.signed_policy)
+        if not policy.is_private:
+            state = replace(state, retry=replace(state.retry, charged_abort_count=0))
     if command.signed_roster and compute_digest(command.signed_roster) != state.roster.digest:
         roster = verify_roster(view.authority_key, command.signed_roster)
         _validate_serial("roster", roster.serial, view.roster.serial)

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from secagg.protocol.messages import Report
 from secagg.protocol.operations import Exclusion
-from secagg.protocol.privacy.spending import is_budget_spent
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.trainer_version import matches_trainer_version
@@ -48,16 +47,19 @@ def has_other_eligibility(report: Report, previous: Report | None) -> bool:
     )
 
 
-def find_ineligibility(report: Report, view: StateView, opens_at: float) -> Exclusion | None:
+def find_ineligibility(
+    presence: Presence, index: int, view: StateView, opens_at: float
+) -> Exclusion | None:
     """Return why an attempt that opens at `opens_at` cannot count the site, or None.
 
     The window must last until the attempt's deadline, because committee members answer until then.
     """
+    report = presence.get_report(index)
     if report.refuses_head:
         return Exclusion.AHEAD_OF_CLUSTER
     if not matches_trainer_version(view.policy.trainer_version, report.trainer_version):
         return Exclusion.WRONG_TRAINER_VERSION
-    if is_budget_spent(view.policy, report.spent_rho):
+    if presence.spending.is_budget_spent(view.policy, index):
         return Exclusion.PRIVACY_BUDGET
     ends_at = opens_at + view.state.settings.round_seconds
     if report.closes_at is not None and report.closes_at < ends_at:
@@ -74,7 +76,7 @@ def list_ineligible_sites(
     return {
         index: reason
         for index in indexes
-        if (reason := find_ineligibility(presence.get_report(index), view, opens_at))
+        if (reason := find_ineligibility(presence, index, view, opens_at))
     }
 
 

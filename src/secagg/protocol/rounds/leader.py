@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.protocol.messages import Report, SiteMessage
+from secagg.protocol.privacy.account import SpendingAccount
 from secagg.protocol.rounds.collection import PhaseCollection
 from secagg.protocol.rounds.incarnations import ReportedIncarnations
 from secagg.protocol.rounds.joint_draw import JobDemand, JointDraw
@@ -51,11 +52,12 @@ class Leader:
         generator: random.Random,
         now: float,
         joint_draw: JointDraw | None = None,
+        spending: SpendingAccount | None = None,
     ) -> None:
-        """The leaders of all jobs share `joint_draw`."""
+        """The leaders of all jobs share `joint_draw` and `spending`."""
         joint_draw = joint_draw or JointDraw()
         self.view = view
-        self.presence = Presence(view.state, now)
+        self.presence = Presence(view.state, now, spending)
         self.processes = SiteProcesses()
         self.scheduler = Scheduler(self.presence, generator, joint_draw)
         joint_draw.add_job(view.state.job, self._describe_demand)
@@ -114,6 +116,8 @@ class Leader:
     def receive_message(self, site_index: int, message: SiteMessage) -> None:
         if isinstance(message, Report):
             self.presence.set_report(site_index, message)
+            if self.view.roster.is_enrolled(site_index):
+                self.presence.spending.add_own_count(site_index, message.spent_rho)
             self.scheduler.joint_draw.record_rates(site_index, message)
             if message.signed_incarnation:
                 self.reported_incarnations.add_report(self.view, message.signed_incarnation)
@@ -180,4 +184,5 @@ class Leader:
             return self.scheduler.plan_step(self.view, now)
         if now >= self.planner.collection.view.attempt.deadline:
             return self.planner.abort_for_deadline(self.view, now)
+        self.planner.collection.exclude_spent_sites()
         return self.planner.plan_step(self.view, now)

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 
 from secagg.protocol.messages import Report
+from secagg.protocol.privacy.account import SpendingAccount
 from secagg.protocol.rounds.state import Attempt, ClusterState, Phase
 
 _EMPTY_REPORT = Report()
@@ -102,7 +103,10 @@ class Presence:
     `is_awaited`, and the scheduler asks `list_available_sites`. Nothing here is stored.
     """
 
-    def __init__(self, state: ClusterState, now: float) -> None:
+    def __init__(
+        self, state: ClusterState, now: float, spending: SpendingAccount | None = None
+    ) -> None:
+        self.spending = spending or SpendingAccount()
         self.last_arrival_at = now
         self._settings, self._attempt = state.current_settings, state.attempt
         self._links_by_site: dict[int, set[str]] = {}

@@ -28,6 +28,8 @@ def derive_retry_state(
         if item is Exclusion.TRAINING_TIMED_OUT
     )
     retry = replace(retry, timed_out_sites=timed_out_sites, deferred_sample=b"", deferred_sites=b"")
+    if run.context.policy.is_private and not run.state.phase.precedes(Phase.UPLOAD):
+        retry = replace(retry, charged_abort_count=retry.charged_abort_count + 1)
 
     # An unknown result may be unchanged, and would then hide no other site's change.
     changed_sites = {

@@ -20,6 +20,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from secagg.protocol.jobs import format_job_option
+from secagg.protocol.privacy.spending import MAX_CHARGED_ABORT_COUNT
 from secagg.protocol.rounds import eligibility, transitions
 from secagg.protocol.rounds.incarnations import advance_attempt_count, has_incarnation
 from secagg.protocol.rounds.joint_draw import (
@@ -117,7 +118,16 @@ def _find_stop_reason(state: ClusterState) -> str | None:
         return f"training is paused; run `secagg resume{format_job_option(state.job)}`"
     if settings.max_versions is not None and state.head_manifest.version >= settings.max_versions:
         return f"max_versions={settings.max_versions} is reached"
+    if exceeds_charged_aborts(state):
+        return (
+            f"{state.retry.charged_abort_count} attempts spent privacy budget without a version; "
+            f"remove the cause, and run `secagg retry allow{format_job_option(state.job)}`"
+        )
     return None
+
+
+def exceeds_charged_aborts(state: ClusterState) -> bool:
+    return state.retry.charged_abort_count >= MAX_CHARGED_ABORT_COUNT
 
 
 def _can_plan_early(view: StateView) -> bool:

@@ -239,6 +239,9 @@ class RetryState(Document, frozen=True, kw_only=True):
     medians can be lower than those of that attempt's reporters."""
     failed_sum_count: int = 0
     """The number of attempts in which a sum was corrupt, and no member named the sender."""
+    charged_abort_count: int = 0
+    """The number of attempts that aborted after they had charged their sites' privacy budgets.
+    `secagg retry allow` resets it."""
     accepts_changed_results: bool = False
     """Enough sites' results have changed since the last opened vector to hide each other."""
     timed_out_sites: bytes = b""

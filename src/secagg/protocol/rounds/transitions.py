@@ -72,6 +72,9 @@ class Proposal:
     records: Mapping[str, bytes] = field(default_factory=dict)
     """Created in the same transaction; each key must be absent."""
     deleted_keys: Sequence[str] = ()
+    spending: SpendingRecord | None = None
+    """The caller charges it to the `SpendingAccount`, and adds the resulting record. If the account
+    refuses it, the caller drops the proposal."""
 
 
 class CheckpointRejectedError(SecaggError):
@@ -314,7 +317,7 @@ def close_reports(
         rho=get_upload_rho(context.policy),
         sites=pack_indexes(context.sample[item] for item in context.list_positions(reporters)),
     )
-    return Proposal(state, records={spending.key: encode(spending)})
+    return Proposal(state, spending=spending)
 
 
 def certify_sum(

@@ -109,7 +109,7 @@ class TaskAttempt:
         self.due_positions = set(range(context.size))
         """The sites with a request that the caller has yet to send."""
         self.spending: SpendingRecord | None = None
-        """Of a private task. The caller takes and commits it before it requests any upload."""
+        """Of a private task, until `TaskLeader.charge_attempt` takes it."""
         self._descriptor = descriptor
         self._encoded_layout = encoded_layout
         self._data_size = get_encoded_size(decode_layout(encoded_layout))
@@ -263,6 +263,7 @@ class TaskAttempt:
                 rho=get_upload_rho(context.policy),
                 sites=pack_indexes(context.sample[item] for item in self._mask_key_bundles),
                 task_run=context.digest,
+                task_id=context.request.task_id,
             )
         self._enter_step(Step.UPLOAD, (), now)
         self._admit_uploads(now)

@@ -12,16 +12,19 @@ answer from the values that they have kept. A second sum is as safe as the first
 union of complete groups, or the authority has accepted disclosure.
 """
 
+import functools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
 
 from secagg.errors import ProtocolError
-from secagg.protocol.membership import Roster
+from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE
-from secagg.protocol.tasks.attempt import Abort, Step, TaskAttempt
-from secagg.protocol.tasks.context import TaskContext, TaskDescriptor
+from secagg.protocol.privacy.account import SpendingAccount
+from secagg.protocol.privacy.spending import MAX_CHARGED_ABORT_COUNT, SpendingRecord
+from secagg.protocol.tasks.attempt import Abort, TaskAttempt
+from secagg.protocol.tasks.context import TaskContext, TaskDescriptor, derive_task_policy
 from secagg.protocol.tasks.failures import describe_failure, find_sample_error
 from secagg.protocol.tasks.groups import (
     MAX_GROUP_SIZE,
@@ -49,8 +52,6 @@ from secagg.protocol.wire import compute_digest, encode, pack_indexes
 
 MAX_ABORT_COUNT = 8
 """For each leader."""
-MAX_PRIVATE_UPLOAD_COUNT = 2
-"""For each leader. One faulty site could otherwise make all others spend their budget."""
 _DECLINE_SECONDS = 1.0
 """Another process of a site that has declined, for other jobs, may accept within this time."""
 _ISOLATION_PART_COUNT = 5
@@ -70,8 +71,8 @@ class TaskOutcome:
 class TaskLeader:
     """Takes one task from its invitation to its outcome, in one or more attempts.
 
-    Sites are identified by roster index. After each call, the caller sends the result of
-    `build_requests` to each site of `take_due_sites`.
+    Sites are identified by roster index. After each call, the caller commits the result of
+    `charge_attempt`, and then sends that of `build_requests` to each site of `take_due_sites`.
     """
 
     def __init__(
@@ -83,6 +84,7 @@ class TaskLeader:
         epoch: int,
         answer_timeout_seconds: float,
         now: float,
+        spending: SpendingAccount | None = None,
     ) -> None:
         """`answer_timeout_seconds` is for any step that needs neither a function nor a transfer."""
         self.open_task = open_task
@@ -93,7 +95,7 @@ class TaskLeader:
         self._answer_timeout_seconds = answer_timeout_seconds
         self._started_at = self._accepted_at = now
         self._failure_deadline = math.inf
-        self._aborted_upload_count = 0
+        self._spending = spending or SpendingAccount()
         self._due_sites: set[int] = set()
         self._accepted: set[int] = set()
         self._declined_at: dict[int, float] = {}
@@ -191,11 +193,34 @@ class TaskLeader:
         if isinstance(result, TaskEvidence):
             return self._create_result(self.attempt, result)
         if result is not None:
-            self._aborted_upload_count += self.attempt.step not in (Step.KEYS, Step.SHARES)
             self.attempt = None
             self.aborts.append(result)
             return self._plan_sample(present_sites, now)
         return None
+
+    def charge_attempt(self) -> SpendingRecord | None:
+        """Return the record of an attempt that is about to request private uploads."""
+        if (attempt := self.attempt) is None or attempt.spending is None:
+            return None
+        record = self._spending.charge_attempt(attempt.spending, attempt.context.policy)
+        attempt.spending = None
+        if record is None:
+            self.attempt = None
+            self.aborts.append(Abort("a round or another task took a site's last private upload"))
+        return record
+
+    def _find_budget_exclusion(self, index: int) -> TaskExclusion | None:
+        """A site applies the same rules, but only to the count of its own directory."""
+        request = self._request
+        if request.privacy is not None:
+            is_spent = self._spending.is_budget_spent(self._budget_policy, index)
+            return TaskExclusion.PRIVACY_BUDGET if is_spent else None
+        requires_noise = self._spending.get_rho(index) and not request.waives_privacy
+        return TaskExclusion.REQUIRES_NOISE if requires_noise else None
+
+    @functools.cached_property
+    def _budget_policy(self) -> Policy:
+        return derive_task_policy(self._request, self._request.min_sample_size)
 
     def _abandon_late_sites(
         self, attempt: TaskAttempt, present_sites: Collection[int], now: float
@@ -220,6 +245,9 @@ class TaskLeader:
             self.exclude_site(index, TaskExclusion.TIMED_OUT)
         if self._sum_layout and self._layouts.get(index, self._sum_layout) is not self._sum_layout:
             self.exclude_site(index, TaskExclusion.OTHER_LAYOUT)
+        is_candidate = index in self._accepted and index not in self._failures
+        if is_candidate and (reason := self._find_budget_exclusion(index)):
+            self.exclude_site(index, reason)
         if index in self._failures:
             return self._failures[index]
         has_declined = now > self._declined_at.get(index, now) + _DECLINE_SECONDS
@@ -295,8 +323,9 @@ class TaskLeader:
         selected = self._select_sample(present_sites, now)
         if len(self.aborts) >= MAX_ABORT_COUNT:
             return self._create_failure(f"{len(self.aborts)} attempts aborted", selected)
-        if self._request.privacy and self._aborted_upload_count >= MAX_PRIVATE_UPLOAD_COUNT:
-            text = f"{self._aborted_upload_count} attempts spent privacy budget without a result"
+        charged_count = self._spending.count_task_attempts(self._request.task_id)
+        if charged_count >= MAX_CHARGED_ABORT_COUNT:
+            text = f"{charged_count} attempts spent privacy budget without a result"
             return self._create_failure(text, selected)
         self._awaited = [index for index in selected if index not in self._layouts]
         if self._awaited or self._awaits_further_failures(selected, present_sites, now):

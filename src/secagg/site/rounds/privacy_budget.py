@@ -4,6 +4,7 @@ Invariant: an upload is counted before its first byte leaves, and nothing that a
 lowers the count. So aborts, reverts and recoveries refund nothing.
 """
 
+import contextlib
 import fcntl
 from pathlib import Path
 
@@ -43,6 +44,12 @@ class PrivacyBudget:
                 f"cannot read {self._path}: {error}. Restore it from a backup; deleting it would "
                 "let this site spend its privacy budget again"
             ) from None
+
+    def read_spent_rho(self) -> float:
+        """For a report, which an unreadable file must not prevent. `require_budget` raises then."""
+        with contextlib.suppress(OSError, ConfigurationError):
+            return max(self.spending.rho, self._read_spending().rho)
+        return self.spending.rho
 
     def require_budget(self, policy: Policy) -> None:
         if policy.is_private:
