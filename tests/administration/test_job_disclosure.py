@@ -1,11 +1,14 @@
 """A later change cannot silently remove the randomness that let a further job be created."""
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from secagg.administration.authority.membership import change_policy, revoke_sites
+from secagg.administration.authority.membership import approve_requests, change_policy, revoke_sites
 from secagg.administration.authority.record import Authority, JobRecord
+from secagg.administration.roster import RosterRow
 from secagg.errors import ConfigurationError
+from secagg.identity.issuance import CertificateRequest
 from tests.support.federations import create_small_federation
 
 SITE_COUNT = 800
@@ -42,3 +45,26 @@ def test_revocation_that_ends_the_randomness_warns(authority, revoked_count, has
     notes = revoke_sites(authority, state, site_ids, {}).notes
 
     assert any("can disclose" in note for note in notes) == has_warning
+
+
+def test_enrollment_that_raises_the_sample_needs_acceptance(authority):
+    request = CertificateRequest("site", "new", Ed25519PrivateKey.generate().public_key())
+    arguments = (authority, read_state_with_jobs(authority), [request], [RosterRow("new", "New")])
+    changes = {"sample_size": SITE_COUNT + 1}
+
+    with pytest.raises(ConfigurationError, match=r"sample_size=801.*--accept-disclosure"):
+        approve_requests(*arguments, changes)
+
+    assert approve_requests(*arguments, {}).state.policy.sample_size == 600
+    accepted = approve_requests(*arguments, changes, accepts_disclosure=True)
+    assert accepted.state.policy.sample_size == SITE_COUNT + 1
+
+
+def test_revocation_warns_about_the_sample_of_a_further_job(authority):
+    state = change_policy(authority, authority.read_state(), {"sample_size": 400}).state
+    state = replace(state, jobs=read_state_with_jobs(authority).jobs)
+    site_ids = [entry.site_id for entry in state.roster.sites[:100]]
+
+    assert any(
+        "can disclose" in note for note in revoke_sites(authority, state, site_ids, {}).notes
+    )

@@ -3,6 +3,7 @@
 import re
 
 import pytest
+from msgspec.structs import replace
 
 from secagg.administration.authority.policy import derive_policy
 from secagg.administration.privacy.tasks import (
@@ -11,6 +12,7 @@ from secagg.administration.privacy.tasks import (
     derive_task_privacy,
 )
 from secagg.errors import ConfigurationError
+from secagg.protocol.tasks.permission import find_privacy_violation
 from tests.protocol.memory_task import create_privacy, create_request
 
 PRIVACY = {"dp_clip_norm": 1.0, "dp_noise_multiplier": 4.0, "dp_max_epsilon": 8.0}
@@ -23,7 +25,12 @@ def create_policy(**values):
 
 def derive_privacy(is_any_job_private, **options):
     policies = [create_policy(max_sample_count=9), *[create_policy(**PRIVACY)] * is_any_job_private]
-    return derive_task_privacy(PrivacyOptions(**options), policies[0], policies, 0)
+    privacy = derive_task_privacy(PrivacyOptions(**options), policies[0], policies, 0)
+    request = create_request(privacy=privacy, waives_privacy=options.get("is_exact", False))
+    request = apply_private_threat_model(request, policies, has_explicit_colluder_count=False)
+    if violation := find_privacy_violation(request, policies):
+        raise ConfigurationError(violation)
+    return privacy
 
 
 def test_task_is_exact_by_default_only_while_no_job_is_private():
@@ -50,8 +57,11 @@ def test_noise_allows_for_the_colluders_of_every_private_job():
     changed = apply_private_threat_model(request, policies, has_explicit_colluder_count=False)
 
     assert (changed.max_colluding_sites, changed.threat_model) == (1, "malicious")
-    with pytest.raises(ConfigurationError, match="expected at least 1"):
-        apply_private_threat_model(request, policies, has_explicit_colluder_count=True)
+    assert changed.covers_organizations and find_privacy_violation(changed, policies) is None
+    explicit = apply_private_threat_model(request, policies, has_explicit_colluder_count=True)
+    assert "expected at least 1" in find_privacy_violation(explicit, policies)
+    for changes in ({"threat_model": "semi_honest"}, {"covers_organizations": False}):
+        assert "would void" in find_privacy_violation(replace(changed, **changes), policies)
 
 
 def test_task_takes_the_budget_of_a_private_job_or_its_own():

@@ -9,11 +9,13 @@ import pytest
 
 from secagg.administration.control.tasks import TaskOptions, submit_task, wait_for_record
 from secagg.administration.queries.tasks import load_task_result
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.messages import KeysAnswer, RevealAnswer
 from secagg.protocol.task_values import encode_values
 from secagg.protocol.tasks.messages import PartAnswer
 from secagg.site.agent import SiteAgent
 from secagg.site.tasks.duty import TaskDuty
+from secagg.storage.ledger.entry import decode_entry
 from tests.deterministic.checker import require
 from tests.deterministic.environment import get_process_loop
 from tests.deterministic.job_world import JobWorld
@@ -60,6 +62,17 @@ class TaskWorld(World):
             verification_cache=self._verification_cache,
             functions=SiteFunctions(self, index),
         ).run()
+
+    def _handle_commit(self, node, value):
+        """No further job trains in this world, so only the ledger checks its entries."""
+        if (entry := decode_entry(value)).job_id == DEFAULT_JOB:
+            super()._handle_commit(node, value)
+        else:
+            self.run_check(self.ledger.check_commit, entry)
+
+    def check_read(self, job, reader, head_digest):
+        if job == DEFAULT_JOB:
+            super().check_read(job, reader, head_digest)
 
     def check_answer(self, machine, answer):
         self.checker.shares.record_message(machine, answer)

@@ -8,8 +8,9 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
-from secagg.errors import ConfigurationError
+from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.evaluation import (
     Ratio,
     compute_metric_deviations,
@@ -21,7 +22,7 @@ from secagg.protocol.messages import RevealRequest
 from secagg.protocol.privacy.clip_norms import ClipNorm, parse_clip_norms
 from secagg.protocol.task_values import decode_sums, encode_values
 from secagg.protocol.tasks import participant, privacy
-from secagg.protocol.tasks.context import derive_task_policy
+from secagg.protocol.tasks.context import TaskContext, derive_task_policy
 from secagg.protocol.tasks.messages import PartRequest
 from secagg.protocol.tasks.privacy import clip_values, decode_noisy_sums, encode_noisy_values
 from secagg.protocol.tasks.request import TaskModel
@@ -170,6 +171,46 @@ def test_sum_has_its_stated_deviation_after_a_dropout_and_a_failover():
     assert noisy.deviations["values"] == pytest.approx(0.1 * 200 * math.sqrt(9 / 8))
     assert noise.std() == pytest.approx(noisy.deviations["values"], rel=0.02)
     assert abs(noise.mean()) < 4 * noise.std() / math.sqrt(VALUE_COUNT)
+
+
+def create_task_with_large_organization(large_count, **changes):
+    task = MemoryTask(
+        10,
+        privacy=create_privacy(f"values[{VALUE_COUNT}]=1", 2.0),
+        max_colluding_sites=2,
+        accepts_disclosure=True,
+        covers_organizations=True,
+        **changes,
+    )
+    sites = [
+        replace(site, organization="Large" if index < large_count else site.site_id)
+        for index, site in enumerate(task.roster.sites)
+    ]
+    task.roster = replace(task.roster, sites=tuple(sites))
+    task.arrays = [{"values": np.zeros(VALUE_COUNT)}] * 10
+    task.replace_leader()
+    return task
+
+
+@pytest.mark.parametrize("large_count", [2, 6, 8])
+def test_noise_and_threshold_allow_for_the_largest_organization_of_the_sample(large_count):
+    task = create_task_with_large_organization(large_count)
+
+    evidence = task.run().evidence
+
+    context = TaskContext(evidence.descriptor, task.task, task.roster)
+    noisy = decode_noisy_sums(task.task.request, context.policy, evidence.total, 10)
+    other_count = context.policy.min_survivors - large_count
+    assert noisy.sums["values"].std() * math.sqrt(other_count / 10) > 0.98 * 2.0
+    assert 2 * context.parameters.threshold > 10 + large_count
+
+
+def test_sample_needs_two_sites_outside_its_largest_organization():
+    task = create_task_with_large_organization(9, min_organizations=1)
+
+    assert "the organization Large has 9 of the 10" in task.run().failure
+    with pytest.raises(ProtocolError, match="expected at least 2 other sites"):
+        task.create_context(range(10))
 
 
 def test_corrupt_sums_cost_each_site_at_most_two_uploads(monkeypatch):

@@ -31,6 +31,7 @@ from secagg.protocol.tasks.request import (
     AuthorizedTask,
     create_scheduled_request,
     create_task_id,
+    verify_task,
 )
 from secagg.protocol.wire import (
     compute_digest,
@@ -356,6 +357,15 @@ def test_policy_authorizes_nothing_else(site):
     site.guard_state = replace(site.guard_state, policy_serial=1)
     assert site.start_duty(site.schedule_task(4)) == REFUSAL
     assert site.call_count == 0
+
+
+def test_scheduled_evaluation_must_cover_the_organizations_that_its_policy_covers(site):
+    changes = {"max_colluding_sites": 1, "max_sites_per_organization": 1}
+    earlier_format_task = site.schedule_task(2, changes, covers_organizations=False)
+
+    verify_task(site.memory.membership.authority_key, earlier_format_task)
+    assert site.start_duty(earlier_format_task) == REFUSAL
+    assert isinstance(site.start_duty(site.schedule_task(2, changes)), LayoutAnswer)
 
 
 def test_guard_refuses_the_ids_that_it_has_forgotten(tmp_path, monkeypatch):

@@ -14,6 +14,7 @@ import typer
 
 from secagg.cli.options import (
     DEFAULT_TIMEOUT_SECONDS,
+    AcceptDisclosure,
     AsJson,
     Assignments,
     FederationPath,
@@ -223,6 +224,7 @@ def approve_enrollment(
     ] = False,
     output: CertificateOutput = None,
     assignments: Assignments = None,
+    accepts_disclosure: AcceptDisclosure = False,
     offline: Offline = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
@@ -245,7 +247,13 @@ def approve_enrollment(
         if organization is not None:
             rows = list_organization_rows(state, site_ids, organization)
         return approve_requests(
-            authority, state, requests, rows, policy_values, replace_key=replace_key
+            authority,
+            state,
+            requests,
+            rows,
+            policy_values,
+            replace_key=replace_key,
+            accepts_disclosure=accepts_disclosure,
         )
 
     if replace_key and not offline and (names := _list_replaced_nodes(directory, requests)):
@@ -293,6 +301,7 @@ def add_site(
         str | None, typer.Option(help="Default: the invited or enrolled one, or else the site ID.")
     ] = None,
     assignments: Assignments = None,
+    accepts_disclosure: AcceptDisclosure = False,
     offline: Offline = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
@@ -317,7 +326,9 @@ def add_site(
         # Beside invited sites, an unknown ID is more likely a misspelling than an organization.
         if organization is None and (is_known or state.invited_sites):
             rows = []
-        return approve_requests(authority, state, [request], rows, policy_values)
+        return approve_requests(
+            authority, state, [request], rows, policy_values, accepts_disclosure=accepts_disclosure
+        )
 
     try:
         decision = commit_and_report(directory, decide, timeout, is_offline=offline)

@@ -109,6 +109,11 @@ class Policy(Document, frozen=True):
         return self.dp_clip_norm is not None
 
     @property
+    def covers_organizations(self) -> bool:
+        """Whether all sampled sites of any one organization may collude."""
+        return self.max_sites_per_organization <= self.max_colluding_sites
+
+    @property
     def has_server_step(self) -> bool:
         return (self.server_learning_rate, self.server_momentum) != (1.0, 0.0)
 

@@ -143,22 +143,39 @@ def change_policy(
     decision = _sign_membership(
         authority, state, roster.sites, policy_changes, allow_stall=allow_stall
     )
-    if "sample_size" in policy_changes and _exposes_jobs(state, decision.state):
-        require_disclosure_acceptance(
-            "this sample_size, if two jobs' models resemble each other,",
-            decision.state.policy.sample_size,
-            roster,
-            is_accepted=accepts_disclosure,
-        )
+    _require_job_acceptance(state, decision.state, is_accepted=accepts_disclosure)
     return decision
 
 
-def _exposes_jobs(old_state: AuthorityState, new_state: AuthorityState) -> bool:
-    """Whether several jobs, which needed no acceptance of disclosure so far, would now need it."""
-    return bool(old_state.jobs) and [
-        are_uniform_samples_random_enough(state.policy.sample_size, state.roster)
-        for state in (old_state, new_state)
-    ] == [True, False]
+def _require_job_acceptance(
+    old_state: AuthorityState, new_state: AuthorityState, *, is_accepted: bool
+) -> None:
+    if sample_size := _find_exposing_sample_size(old_state, new_state):
+        subject = "sample_size" if old_state.roster == new_state.roster else "enrollment"
+        require_disclosure_acceptance(
+            f"this {subject}, if two jobs' models resemble each other,",
+            sample_size,
+            new_state.roster,
+            is_accepted=is_accepted,
+        )
+
+
+def _find_exposing_sample_size(old_state: AuthorityState, new_state: AuthorityState) -> int | None:
+    """Return the sample size of a job that needed no acceptance of disclosure, and now does."""
+    if not old_state.jobs:
+        return None
+    sizes = {(old_state.policy.sample_size, new_state.policy.sample_size)}
+    other_sizes = (record.policy_values.get("sample_size") for record in old_state.jobs.values())
+    sizes.update((size, size) for size in other_sizes if isinstance(size, int))
+    return next(
+        (
+            new_size
+            for old_size, new_size in sorted(sizes)
+            if are_uniform_samples_random_enough(old_size, old_state.roster)
+            and not are_uniform_samples_random_enough(new_size, new_state.roster)
+        ),
+        None,
+    )
 
 
 def revoke_sites(
@@ -177,7 +194,7 @@ def revoke_sites(
             entries[index] = replace(entries[index], is_revoked=True)
     state = replace(state, invited_sites=invited_sites)
     decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
-    if not _exposes_jobs(state, decision.state):
+    if not _find_exposing_sample_size(state, decision.state):
         return decision
     # A revocation may be urgent, so it is not refused.
     note = (
@@ -216,6 +233,7 @@ def approve_requests(
     policy_changes: Mapping[str, Any],
     *,
     replace_key: bool = False,
+    accepts_disclosure: bool = False,
 ) -> Decision:
     """Approve all of `requests` or none. Approving a request again issues a new certificate.
 
@@ -230,6 +248,7 @@ def approve_requests(
     entries = _enroll_sites(state, site_keys, rows, replace_key)
     _refuse_legacy_replacements(state, requests)
     decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=False)
+    _require_job_acceptance(state, decision.state, is_accepted=accepts_disclosure)
     issued = _issue_certificates(authority, decision.state, requests)
     notes = [*_describe_moved_sites(state, entries), *decision.notes]
     site_count, policy = len(_list_organizations(entries)), decision.state.policy

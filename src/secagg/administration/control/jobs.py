@@ -28,6 +28,11 @@ from secagg.administration.authority.record import (
 )
 from secagg.administration.control.admissible_changes import require_installable_policy
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.privacy.federation import (
+    check_policy_change,
+    require_recorded_jobs,
+    review_policy_change,
+)
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.watermark import Watermark
 from secagg.administration.settings import apply_settings, parse_settings, select_policy_values
@@ -98,15 +103,18 @@ async def create_job(
         policy = _derive_first_policy(state, job, compute_digest(manifest), policy_values)
         if refusal := describe_oversized_reports(policy, Model(parts.trained)):
             raise ConfigurationError(refusal)
+        await require_recorded_jobs(client, status, state)
         _require_acceptance(state, policy, status.job_names, is_accepted=accepts_disclosure)
-        if frozen and parts.frozen:
-            await client.upload_base(frozen, parts.frozen, job)
-        await client.upload_base(model, parts.trained, job)
         record = JobRecord(
             sign_document(authority.signing_key, policy),
             {**policy_values, "sample_size": policy.sample_size},
         )
-        authority.write_state(replace(state, jobs={**state.jobs, job: record}))
+        changed_state = replace(state, jobs={**state.jobs, job: record})
+        privacy_notes = check_policy_change(state, changed_state, job)
+        if frozen and parts.frozen:
+            await client.upload_base(frozen, parts.frozen, job)
+        await client.upload_base(model, parts.trained, job)
+        authority.write_state(changed_state)
         command = CreateJob(
             job=job,
             manifest=manifest,
@@ -114,7 +122,7 @@ async def create_job(
             settings=apply_settings(Settings(), values),
         )
         await _send_creation(client, command)
-    notes = list_policy_notes(policy, _list_organizations(state))
+    notes = [*list_policy_notes(policy, _list_organizations(state)), *privacy_notes]
     return CreatedJob(policy, [parts.describe_split(), *notes] if frozen else notes)
 
 
@@ -143,8 +151,7 @@ def _require_acceptance(
 
     Either job's sum may be the later one, so the samples of every job must be random enough.
     """
-    known_jobs = (job for job in job_names if job == DEFAULT_JOB or job in state.jobs)
-    for item in (policy, *(state.select_job(job).policy for job in known_jobs)):
+    for item in (policy, *(state.select_job(job).policy for job in job_names)):
         require_disclosure_acceptance(
             "a further job, if its model resembles another job's,",
             item.sample_size,
@@ -242,6 +249,10 @@ async def commit_job_decision(
                 selected = _continue_from_policy(authority, selected, installed)
             decision = decide(authority, selected)
             await require_installable_policy(client, selected, decision.state)
+            privacy_notes = await review_policy_change(
+                client, status, state.merge_job(selected), state.merge_job(decision.state)
+            )
+            decision = dataclasses.replace(decision, notes=[*decision.notes, *privacy_notes])
             if installed:
                 note = (
                     "The authority's record had another policy, from before a restore. This "

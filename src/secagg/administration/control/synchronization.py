@@ -39,10 +39,12 @@ from secagg.administration.control.earlier_site_keys import adopt_earlier_site_k
 from secagg.administration.control.jobs import merge_reported_incarnations, synchronize_jobs
 from secagg.administration.control.running_majority import describe_deferral, list_deferred_replicas
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.privacy.federation import check_policy_change, review_policy_change
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.failover import MissingFileError
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.protocol.credentials import sign_renewals, verify_renewals
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.operations import ChangeCredentials, ChangeMembership, ClusterStatus
 from secagg.protocol.wire import compute_digest
@@ -117,8 +119,9 @@ async def commit_decision(
         state = authority.read_state()
         decision = decide(authority, state)
         if is_offline or not decision.needs_cluster:
+            privacy_notes = check_policy_change(state, decision.state, DEFAULT_JOB)
             authority.write_state(decision.state)
-            return decision
+            return dataclasses.replace(decision, notes=[*decision.notes, *privacy_notes])
         async with ClusterClient(directory.path, timeout_seconds=timeout_seconds) as client:
             notes: list[str] = []
             try:
@@ -134,6 +137,7 @@ async def commit_decision(
             if current_state != state:
                 decision = decide(authority, current_state)
             await require_installable_policy(client, current_state, decision.state)
+            notes += await review_policy_change(client, status, current_state, decision.state)
             state = authority.write_state(decision.state)
             deferred_names = await list_deferred_replicas(client, status, state, checked_names)
             await _send_documents(client, status, _omit_revocations(state, deferred_names))

@@ -21,6 +21,7 @@ from secagg.administration.authority.record import (
 )
 from secagg.administration.control.synchronization import commit_decision
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.privacy.federation import list_recorded_policies, require_recorded_jobs
 from secagg.administration.privacy.tasks import (
     PrivacyOptions,
     apply_private_threat_model,
@@ -37,10 +38,11 @@ from secagg.administration.settings import requires_groups
 from secagg.concurrency import get_monotonic_time
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
-from secagg.protocol.membership import Policy, Roster, TrainerConfig, verify_policy
+from secagg.protocol.membership import Roster, TrainerConfig
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.tasks.groups import extend_groups
+from secagg.protocol.tasks.permission import find_privacy_violation
 from secagg.protocol.tasks.privacy import derive_private_layout
 from secagg.protocol.tasks.records import TaskRecord, TaskStatus
 from secagg.protocol.tasks.request import (
@@ -116,15 +118,14 @@ def _create_request(
     models: Sequence[TaskModel],
     config: TrainerConfig,
     options: TaskOptions,
-    policy: Policy,
+    job: str,
     state: AuthorityState,
     roster: Roster,
     head_version: int = 0,
 ) -> TaskRequest:
     """The authority's own policies decide, because a node could serve one with less privacy."""
-    policies = {job: state.select_job(job).policy for job in (DEFAULT_JOB, *state.jobs)}
-    policy = max(policy, policies.get(policy.job, policy), key=lambda item: item.serial)
-    policies[policy.job] = policy
+    policies = list_recorded_policies(state)
+    policy = policies[job]
     colluder_count = options.max_colluding_sites
     request = TaskRequest(
         federation_id=policy.federation_id,
@@ -146,10 +147,13 @@ def _create_request(
         privacy=derive_task_privacy(options, policy, list(policies.values()), len(models)),
         waives_privacy=options.is_exact,
         version=head_version,
+        covers_organizations=policy.covers_organizations and colluder_count is None,
     )
     request = apply_private_threat_model(
         request, list(policies.values()), has_explicit_colluder_count=colluder_count is not None
     )
+    if violation := find_privacy_violation(request, policies.values()):
+        raise ConfigurationError(violation)
     if len(models) > MAX_MODEL_COUNT:
         raise ConfigurationError(f"model_count={len(models)}, expected at most {MAX_MODEL_COUNT}")
     if (size := len(encode(request))) > MAX_REQUEST_BYTES:
@@ -178,14 +182,14 @@ async def _sign_request(
             await ensure_groups(directory, client.timeout_seconds)
             roster = await client.get_roster((await client.get_status()).roster_digest)
         require_usable_group(roster)
-    policy = verify_policy(client.directory.config.authority_key, status.signed_policy, client.job)
     with lock_authority(directory) as authority:
         if (state := authority.read_state()).roster.serial > roster.serial:
             raise ConfigurationError(
                 "the cluster lacks the newest roster; run `secagg authority sync` first"
             )
+        await require_recorded_jobs(client, status, state)
         request = _create_request(
-            name, models, config, options, policy, state, roster, status.head_version
+            name, models, config, options, client.job, state, roster, status.head_version
         )
         return request, sign_payload(authority.signing_key, "task", encode(request))
 

@@ -1,7 +1,6 @@
 """The differential privacy that the authority signs for one task.
 
-Sites have one budget for all jobs and tasks. So while any job is private, a task is either private
-under the assumptions of every such job, or explicitly exact.
+This module derives the defaults. `find_privacy_violation` decides whether a request is permitted.
 """
 
 from collections.abc import Sequence
@@ -45,13 +44,7 @@ def derive_task_privacy(
     if text is None and model_count:
         text = policy.dp_evaluation_clip_norms
     private_policies = [item for item in all_policies if item.is_private]
-    largest = max(private_policies, key=lambda item: item.dp_max_rho, default=None)
     if text is None:
-        if largest is not None:
-            raise ConfigurationError(
-                f"the job {largest.job} has differential privacy, and no epsilon would cover exact "
-                "sums. Add noise with --dp-clip-norm NAME=NORM for each name, or sign --exact"
-            )
         if numbers:
             raise ConfigurationError(f"{min(numbers)} also needs --dp-clip-norm NAME=NORM")
         return None
@@ -62,7 +55,7 @@ def derive_task_privacy(
     defaults = policy
     if not (model_count and policy.is_private):  # The sites of any job may take part.
         defaults = min(private_policies, key=lambda item: item.dp_max_rho, default=policy)
-    limits = _derive_limits(parse_settings(numbers), defaults, largest)
+    limits = _derive_limits(parse_settings(numbers), defaults)
     return TaskPrivacy.from_policy(limits, clip_norms)
 
 
@@ -72,22 +65,20 @@ def apply_private_threat_model(
     """A private task's charge is true only if its noise allows for each private job's colluders."""
     if request.privacy is None:
         return request
-    policies = [item for item in all_policies if item.is_private]
-    for policy in sorted(policies, key=lambda item: -item.max_colluding_sites):
-        if policy.max_colluding_sites > request.max_colluding_sites:
-            if has_explicit_colluder_count:
-                raise ConfigurationError(
-                    f"max_colluding_sites={request.max_colluding_sites} would void the guarantee "
-                    f"of the job {policy.job}: expected at least {policy.max_colluding_sites}"
-                )
+    for policy in (item for item in all_policies if item.is_private):
+        if (
+            policy.max_colluding_sites > request.max_colluding_sites
+            and not has_explicit_colluder_count
+        ):
             request = replace(request, max_colluding_sites=policy.max_colluding_sites)
+        if policy.covers_organizations:
+            request = replace(request, covers_organizations=True)
         if policy.threat_model == "malicious":
             request = replace(request, threat_model=policy.threat_model)
     return request
 
 
-def _derive_limits(numbers: dict[str, float], defaults: Policy, largest: Policy | None) -> Policy:
-    """`largest` is the private policy with the largest budget, if any job has one."""
+def _derive_limits(numbers: dict[str, float], defaults: Policy) -> Policy:
     values = {key: getattr(defaults, key) for key in _NUMBER_KEYS} | numbers
     if None in (values["dp_noise_multiplier"], values["dp_max_epsilon"]):
         raise ConfigurationError(
@@ -98,10 +89,4 @@ def _derive_limits(numbers: dict[str, float], defaults: Policy, largest: Policy 
     limits = add_privacy(unlimited, values | {"dp_clip_norm": 1.0})
     if numbers.keys() <= {"dp_noise_multiplier"}:  # Another library version may round differently.
         return replace(limits, dp_max_rho=defaults.dp_max_rho)
-    if largest is not None and limits.dp_max_rho > largest.dp_max_rho:
-        raise ConfigurationError(
-            f"dp_max_epsilon={limits.dp_max_epsilon:g} at dp_delta={limits.dp_delta:g} exceeds the "
-            f"budget of the job {largest.job}, dp_max_epsilon={largest.dp_max_epsilon:g} at "
-            f"dp_delta={largest.dp_delta:g}. Sites have one budget, so raise that setting first"
-        )
     return limits

@@ -10,7 +10,7 @@ from secagg.errors import ConfigurationError, ProtocolError, SecaggError
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster
 from secagg.protocol.task_values import decode_sums
-from secagg.protocol.tasks.context import derive_task_policy
+from secagg.protocol.tasks.context import TaskContext
 from secagg.protocol.tasks.failures import describe_exclusions
 from secagg.protocol.tasks.privacy import decode_noisy_sums
 from secagg.protocol.tasks.records import (
@@ -117,6 +117,6 @@ async def load_task_result(client: ClusterClient, record: TaskRecord) -> TaskRes
     if request.privacy is None:
         sums = decode_sums(evidence.layout, evidence.total)
         return TaskResult(record, sums, None, site_ids, roster)
-    policy = derive_task_policy(request, evidence.sample_size)
+    policy = TaskContext(evidence.descriptor, record.task, roster).policy
     noisy = decode_noisy_sums(request, policy, evidence.total, len(site_ids))
     return TaskResult(record, noisy.sums, noisy.deviations, site_ids, roster)

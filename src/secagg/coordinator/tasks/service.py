@@ -32,6 +32,7 @@ from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.tasks import transitions
 from secagg.protocol.tasks.leader import TaskLeader, TaskOutcome
+from secagg.protocol.tasks.permission import find_privacy_violation
 from secagg.protocol.tasks.records import (
     TaskRecord,
     TaskStatus,
@@ -291,6 +292,14 @@ class TaskService:
 
     async def _drive_task(self, open_task: OpenTask) -> TaskOutcome:
         view = await self._wait_for_roster(open_task.task.request.min_roster_serial, None)
+        authority_key, task = self._services.config.authority_key, open_task.task
+        policies = (
+            verify_policy(authority_key, state.signed_policy, job)
+            for job, state in self._term.states.items()
+        )
+        is_scheduled = bool(task.signed_policy)
+        if violation := find_privacy_violation(task.request, policies, is_scheduled=is_scheduled):
+            return TaskOutcome(None, violation, 0, {})
         timeout_seconds = max(_MIN_ANSWER_TIMEOUT_SECONDS, 2 * self._links.longest_liveness_seconds)
         leader = TaskLeader(
             open_task,

@@ -1,5 +1,7 @@
 """The descriptor of one attempt at a task, and the sets whose sum that attempt may open."""
 
+from collections import Counter
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -38,14 +40,23 @@ class TaskDescriptor(Document, frozen=True, kw_only=True):
     """Ascending roster indexes, packed by `pack_indexes`."""
 
 
-def derive_task_policy(request: TaskRequest, sample_size: int) -> Policy:
-    """The leader chooses the sample's size, so the thresholds follow from the signed limits."""
+def derive_task_policy(
+    request: TaskRequest, sample_size: int, largest_organization_size: int = 0
+) -> Policy:
+    """The leader chooses the sample, so the thresholds follow from it and the signed limits."""
     if not request.min_sample_size <= sample_size <= MAX_SAMPLE_SIZE:
         raise ProtocolError(
             f"the sample has {sample_size} sites, "
             f"expected {request.min_sample_size} to {MAX_SAMPLE_SIZE}"
         )
     colluder_count = max(request.max_colluding_sites, sample_size // _SITES_PER_COLLUDER)
+    if request.covers_organizations:
+        if largest_organization_size > sample_size - 2:
+            raise ProtocolError(
+                f"one organization has {largest_organization_size} of the sample's {sample_size} "
+                "sites, expected at least 2 other sites"
+            )
+        colluder_count = max(colluder_count, largest_organization_size)
     min_survivors = max(
         request.min_sample_size, -(-2 * sample_size // 3), (sample_size + colluder_count) // 2 + 1
     )
@@ -87,11 +98,14 @@ class TaskContext(SampleContext):
                 f"roster serial is {roster.serial}, expected at least {request.min_roster_serial}"
             )
         sample = unpack_indexes(descriptor.sample)
+        site_counts = Counter(
+            roster.sites[index].organization for index in sample if index < len(roster.sites)
+        )
         super().__init__(
             compute_digest(_DIGEST_PREFIX + encoded_descriptor),
             descriptor.attempt,
             sample,
-            derive_task_policy(request, len(sample)),
+            derive_task_policy(request, len(sample), max(site_counts.values(), default=0)),
             roster,
         )
         self.group_labels = np.arange(self.size)

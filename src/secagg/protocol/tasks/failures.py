@@ -1,5 +1,6 @@
 """Why a task has no result, or omits sites, in words that tell the operator what to do."""
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from secagg.protocol.jobs import DEFAULT_JOB
@@ -46,6 +47,12 @@ def find_sample_error(request: TaskRequest, organizations: Sequence[str]) -> str
         return (
             f"{len(set(organizations))} organization(s) can be counted, "
             f"expected at least min_organizations={request.min_organizations}"
+        )
+    [(name, site_count)] = Counter(organizations).most_common(1)
+    if request.covers_organizations and site_count > len(organizations) - 2:
+        return (
+            f"the organization {name} has {site_count} of the {len(organizations)} site(s) that "
+            "can be counted, expected at least 2 other sites"
         )
     return None
 

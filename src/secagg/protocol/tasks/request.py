@@ -111,6 +111,9 @@ class TaskRequest(Document, frozen=True, kw_only=True):
     """Whether sites that have spent part of a privacy budget take part without noise."""
     version: Count = 0
     """A sum's `context.version`. It is signed, so that a coordinator cannot vary it by site."""
+    covers_organizations: bool = False
+    """Whether the thresholds and the noise also allow for the sample's largest organization. Groups
+    exclude a cap on its sites, which rounds have instead. Format 4 lacks this."""
 
     @property
     def is_evaluation(self) -> bool:
@@ -190,6 +193,12 @@ def create_scheduled_request(
     return _derive_request(policy, task_id, model, timeout_seconds)
 
 
+def create_scheduled_template(policy: Policy) -> TaskRequest:
+    """Return a request that differs from the policy's evaluations only in its ID and its model."""
+    model = TaskModel("", None, create_file_ref(b""))
+    return _derive_request(policy, bytes(TASK_ID_BYTES), model, MIN_SCHEDULED_TIMEOUT_SECONDS)
+
+
 def _derive_request(
     policy: Policy, task_id: bytes, model: TaskModel, timeout_seconds: float
 ) -> TaskRequest:
@@ -217,13 +226,15 @@ def _derive_request(
         threat_model=policy.threat_model,
         privacy=privacy,
         waives_privacy=policy.evaluation_is_exact,
+        covers_organizations=policy.covers_organizations,
     )
 
 
 def verify_task(authority_key: bytes, task: AuthorizedTask) -> TaskRequest:
     """Raise ProtocolError unless the authority has authorized the request.
 
-    For a scheduled evaluation, a site also checks that the model is that of its version.
+    For a scheduled evaluation, a site also checks that the model is that of its version, and that
+    the request has `covers_organizations`, which the stored results of format 4 lack.
     """
     if not task.signed_policy:
         verify_signature(
@@ -239,6 +250,8 @@ def verify_task(authority_key: bytes, task: AuthorizedTask) -> TaskRequest:
         )
     model = TaskModel(str(version), version, request.models[0].model, request.models[0].frozen)
     expected = _derive_request(policy, request.task_id, model, request.timeout_seconds)
+    if not request.covers_organizations:
+        expected = msgspec.structs.replace(expected, covers_organizations=False)
     if encode(request) != encode(expected):  # 1 == True == 1.0 in a configuration.
         raise ProtocolError("the request is not the evaluation that the policy schedules")
     return request

@@ -283,6 +283,8 @@ class TaskDuty:
         expected = create_scheduled_request(policy, manifest, request.timeout_seconds)
         if (request.task_id, request.models) != (expected.task_id, expected.models):
             raise ProtocolError(f"the request does not name the model of version {version}")
+        if expected.covers_organizations and not request.covers_organizations:
+            raise ProtocolError("the request lacks covers_organizations, which the policy requires")
         await self._services.guard.claim_evaluation(request.job, policy.serial, version)
 
     async def _fetch_verified_manifest(self, version: int) -> bytes:
