@@ -1,6 +1,8 @@
 """Differential privacy on real nodes and site processes."""
 
 import math
+import re
+import shutil
 
 import numpy as np
 import pytest
@@ -107,3 +109,35 @@ def test_budget_covers_all_jobs_and_outlasts_reverts_and_restarts(create_deploym
     deployment.wait_for_version(3)
     wait_until_spent()
     assert deployment.get_status().head_version == 3
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_restore_lowers_no_epsilon(create_deployment, tmp_path, is_disk_lost):
+    """The disk's records suffice. Without them, the sites' own counts replace them."""
+    deployment = create_deployment(max_versions=2, **PRIVACY)
+    path, [node] = deployment.path, deployment.federation.node_directories
+    run_command("backup", path, tmp_path / "backup")
+    deployment.start_training()
+    deployment.wait_for_version(2)
+    expected = read_json_output("privacy", "report", path)
+    deployment.stop_sites(*deployment.site_ids)
+    deployment.cluster.kill_nodes(node.config.name)
+    if is_disk_lost:
+        shutil.rmtree(node.data_directory)
+
+    output = run_command("restore", tmp_path / "backup", node.path, "--yes", "--accept-disclosure")
+    digest = re.search(r"--digest (\w+)", output.stdout)[1]
+    site_paths = [deployment.get_site_directory(item).path for item in deployment.site_ids]
+    for directory in (path, *site_paths):
+        run_command("accept-loss", directory, "--version", 0, "--digest", digest)
+    deployment.cluster.start_nodes(node.config.name)
+    for site_id in deployment.site_ids if is_disk_lost else ():
+        deployment.start_site_thread(site_id)
+
+    def read_report():
+        return read_json_output("privacy", "report", path, "--timeout", 60)
+
+    wait_until(lambda: read_report()["site_epsilons"] == expected["site_epsilons"], "the epsilons")
+    assert read_report()["private_jobs"] == expected["private_jobs"]
+    assert read_report()["attempt_count"] == (0 if is_disk_lost else 2)
+    assert "restored or recovered" in run_command("privacy", "report", path).stdout
