@@ -20,3 +20,11 @@ advice to upgrade beside a wrong remedy about firewalls, which a node cannot inf
 
 The fixtures are archives that 0.1.0 wrote, of 75 and 270 kB. etcd stores its peers' ports, so their tests share fixed ports
 under a file lock.
+
+## Format version 5
+
+The fixtures of 0.4.0 have two jobs with open attempts, a tag, a sum and evaluations. They showed three faults of the upgrade path, which had been written for one job:
+the record of an aborted attempt got the default job's key, only the newest entry's job got that record, and a descriptor of format 4 omits `kind`.
+Committing the other jobs' records before the epoch was announced left two followers without the default job, because a node ignores the states of a replica that does not lead.
+
+A result's fingerprint hashed the version byte, so an upgrade would have made each unchanged result look new to the retry rule. That byte is now fixed.
