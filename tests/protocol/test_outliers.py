@@ -617,3 +617,37 @@ def test_hundredfold_jump_keeps_a_healthy_large_site():
     rounds = [[200 * rate] + [rate] * 9 for rate in (1, 100)]
 
     assert publish_factors("weight", rounds) == [[], []]
+
+
+def list_outliers_beside_idle_sites(idle_rows, rows):
+    base = {"weight": np.zeros(1), "counter": np.zeros(1, np.int64)}
+    rows = [*rows, *idle_rows]
+    results = [add_changes(rows.__getitem__, base, index) for index in range(len(rows))]
+    return sorted(Aggregation(base, results).outlier_errors)
+
+
+@settings(derandomize=True, deadline=None, max_examples=60)
+@given(
+    idle_count=st.integers(1, 40),
+    active_count=st.integers(2, 8),
+    idle_row=st.fixed_dictionaries(
+        {"sample_count": st.sampled_from([1, 50_000]), "counter": st.sampled_from([0, 1])}
+    ),
+    bug=st.sampled_from([{}, {"weight": 11.0}, {"weight": 1e6}, {"sample_count": 10**9}]),
+)
+def test_idle_sites_neither_hide_an_outlier_nor_make_one(idle_count, active_count, idle_row, bug):
+    row = {"weight": 1e-3, "sample_count": 50_000, "counter": 100}
+
+    outliers = list_outliers_beside_idle_sites(
+        [idle_row] * idle_count, [row | bug] + [row] * active_count
+    )
+
+    assert outliers == [0] * bool(bug)
+
+
+def test_idle_site_is_an_outlier_only_beside_all_counts():
+    idle_rows = [{"sample_count": count} for count in (10**14, 10**7, 10**7, 10**7, 10**7)]
+
+    outliers = list_outliers_beside_idle_sites(idle_rows, [{"weight": 1.0, "sample_count": 10}] * 3)
+
+    assert outliers == [3]

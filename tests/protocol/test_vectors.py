@@ -226,6 +226,7 @@ def create_reference_size_report():
     ):
         bin_index = sum(edge < size for edge in edges)
         counters += [int(index == bin_index) for index in range(len(edges))]
+    counters += [0] * 97  # The site is not idle.
     # bit_length(n) is 3, so an element holds 10 counters.
     return [
         sum(counter << 3 * lane for lane, counter in enumerate(counters[start : start + 10]))
@@ -375,9 +376,9 @@ def test_specification_matches_vectors(vectors):
 
     expected = {
         "run": blake3(vectors["descriptor"]).digest(),
-        "limits_request": b"\x04\x83\xa4type\xadLimitsRequest\xa3run\xc4\x20%b\xa6limits"
+        "limits_request": b"\x05\x83\xa4type\xadLimitsRequest\xa3run\xc4\x20%b\xa6limits"
         b"\x81\xaafloat_norm\xcb%b" % (RUN, struct.pack(">d", 2.0)),
-        "withdrawal": b"\x04\x84\xa4type\xaaWithdrawal\xa3run\xc4\x20%b\xa6reason\xa7outlier"
+        "withdrawal": b"\x05\x84\xa4type\xaaWithdrawal\xa3run\xc4\x20%b\xa6reason\xa7outlier"
         b"\xa9size_name\xaafloat_norm" % RUN,
         "size_report": pack_elements(size_report),
         "bound_report": pack_elements(bound_report),

@@ -1,12 +1,14 @@
 """The size report, and the outlier limits that follow from the sum of all reports.
 
 A report has one counter for each bin of each size, which is 1 for the bin that holds the site's
-size. Its sum is therefore one anonymous histogram for each size.
+size. Its sum is therefore one anonymous histogram for each size. An *idle* site, which has trained
+nothing, puts its sample count into a histogram of its own, so that the limits can omit such sites.
 """
 
 import bisect
 import itertools
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -48,7 +50,10 @@ _BINS_BY_SIZE = {
     Size.LARGE_FLOAT_NORM: FLOAT_BINS,
     Size.SMALLEST_RMS_CHANGE: FLOAT_BINS,
 }
-_COUNTER_COUNT = sum(len(bins.edges) for bins in _BINS_BY_SIZE.values())
+_IDLE_OFFSET = sum(len(bins.edges) for bins in _BINS_BY_SIZE.values())
+_COUNTER_COUNT = _IDLE_OFFSET + len(COUNT_BINS.edges)
+_MIN_ACTIVE_COUNT = 2
+"""With fewer sites that have trained, no norm has a typical value."""
 
 Histogram = tuple[tuple[int, int], ...]
 """The index and the site count of each occupied bin, in ascending order."""
@@ -78,9 +83,13 @@ def get_size_report_length(sample_size: int) -> int:
 def create_size_report(base: Model, update: Update, sample_size: int) -> Elements:
     sizes, shifts = measure_sizes(base.tensors, update), _get_counter_shifts(sample_size)
     report = np.zeros(get_size_report_length(sample_size), dtype=np.int64)
+    # A site without records may still advance a counter.
+    has_floats = any(tensor.size and not tensor.is_integer for tensor in base.tensors)
+    is_idle = sizes[Size.FLOAT_NORM if has_floats else Size.INTEGER_NORM] == 0
     offset = 0
     for size, bins in _BINS_BY_SIZE.items():
-        element, lane = divmod(offset + bisect.bisect_left(bins.edges, sizes[size]), len(shifts))
+        start = _IDLE_OFFSET if is_idle and size is Size.SAMPLE_COUNT else offset
+        element, lane = divmod(start + bisect.bisect_left(bins.edges, sizes[size]), len(shifts))
         report[element] += 1 << shifts[lane]
         offset += len(bins.edges)
     return report
@@ -93,13 +102,23 @@ def summarize_sizes(
 
     No limit is below that of `min_limits`, in which a missing one is infinite as usual.
     """
-    histograms = _decode_histograms(total, reporter_count, policy.sample_size)
-    limits: dict[Size, float] = {}
-    rank = _get_typical_rank(reporter_count, policy.sample_size)
-    for size, bins in _BINS_BY_SIZE.items():
-        limit = bins.limit_ratio * bins.edges[_find_bin(histograms[size], rank)]
+    histograms, active_counts = _decode_histograms(total, reporter_count, policy.sample_size)
+    idle_count = reporter_count - _count_sites(active_counts)
+
+    def derive_limit(size: Size, histogram: Histogram) -> float:
+        site_count, bins = _count_sites(histogram), _BINS_BY_SIZE[size]
+        rank = _get_typical_rank(site_count, policy.sample_size - (reporter_count - site_count))
+        return bins.limit_ratio * bins.edges[_find_bin(histogram, rank)]
+
+    # An idle site may state a count of 1, or that of its old records. Neither excludes the others.
+    count_histograms = filter(None, (histograms[Size.SAMPLE_COUNT], active_counts))
+    limits = {Size.SAMPLE_COUNT: max(derive_limit(Size.SAMPLE_COUNT, h) for h in count_histograms)}
+    for size in list(_BINS_BY_SIZE)[1:]:
+        histogram = histograms[size]
+        if reporter_count - idle_count >= _MIN_ACTIVE_COUNT:
+            histogram = _omit_zeros(histogram, idle_count)
         # A size that most sites lack has no scale of its own. Counters grow with the records.
-        limits[size] = limit or limits[Size.SAMPLE_COUNT]
+        limits[size] = derive_limit(size, histogram) or limits[Size.SAMPLE_COUNT]
     limits[Size.SMALLEST_RMS_CHANGE] = max(limits[Size.SMALLEST_RMS_CHANGE], _MIN_RMS_CHANGE_LIMIT)
     limits = {size: max(limit, get_admitted_size(size, policy)) for size, limit in limits.items()}
     if min_limits is not None:
@@ -127,7 +146,7 @@ def find_disputed_size(
 
     None proves that both lists leave out the same reporters.
     """
-    histograms = _decode_histograms(total, reporter_count, policy.sample_size)
+    histograms, _ = _decode_histograms(total, reporter_count, policy.sample_size)
     for size, bins in _BINS_BY_SIZE.items():
         low, high = sorted(
             max(item.get(size, math.inf), get_admitted_size(size, policy))
@@ -146,11 +165,15 @@ def list_upper_edges(histogram: Histogram, bins: Bins) -> list[float]:
 
 def _decode_histograms(
     total: Elements, reporter_count: int, sample_size: int
-) -> dict[Size, Histogram]:
+) -> tuple[dict[Size, Histogram], Histogram]:
+    """Return the histograms of all reporters, and that of the counts without the idle sites."""
     if len(total) != (length := get_size_report_length(sample_size)):
         raise ProtocolError(f"size sum has {len(total)} elements, expected {length}")
     lanes = total[:, None] >> _get_counter_shifts(sample_size) & (1 << sample_size.bit_length()) - 1
-    counters = iter(lanes.ravel().tolist())
+    all_counters = lanes.ravel()
+    active_counts = _create_histogram(all_counters[: len(COUNT_BINS.edges)].tolist())
+    all_counters[: len(COUNT_BINS.edges)] += all_counters[_IDLE_OFFSET:_COUNTER_COUNT]
+    counters = iter(all_counters.tolist())
     histograms = {}
     for size, bins in _BINS_BY_SIZE.items():
         counts = list(itertools.islice(counters, len(bins.edges)))
@@ -159,8 +182,24 @@ def _decode_histograms(
                 f"the histogram of {size} holds {sum(counts)} sites, "
                 f"expected reporter_count={reporter_count}"
             )
-        histograms[size] = tuple((index, count) for index, count in enumerate(counts) if count)
-    return histograms
+        histograms[size] = _create_histogram(counts)
+    return histograms, active_counts
+
+
+def _create_histogram(counts: Sequence[int]) -> Histogram:
+    return tuple((index, count) for index, count in enumerate(counts) if count)
+
+
+def _count_sites(histogram: Histogram) -> int:
+    return sum(count for _, count in histogram)
+
+
+def _omit_zeros(histogram: Histogram, max_count: int) -> Histogram:
+    """Omit up to `max_count` of the sites whose norm is 0."""
+    (index, count), others = histogram[0], histogram[1:]
+    if index != 0:
+        return histogram
+    return ((0, count - max_count), *others) if count > max_count else others
 
 
 def _get_typical_rank(reporter_count: int, sample_size: int) -> int:
