@@ -11,7 +11,12 @@ from secagg.cluster.migration.files import get_sqlite_path
 from secagg.cluster.migration.single_replica import migrate_single_replica
 from secagg.configuration import Genesis
 from secagg.errors import ConfigurationError
-from secagg.protocol.rounds.state import ClusterState, get_roster_key, get_version_key
+from secagg.protocol.rounds.state import (
+    ClusterState,
+    get_audit_key,
+    get_roster_key,
+    get_version_key,
+)
 from secagg.protocol.wire import create_blob_ref, decode, encode
 from secagg.storage.ledger.chain import select_head
 from secagg.storage.ledger.directory import open_node_ledger
@@ -26,6 +31,8 @@ from tests.upgrade.released import HEAD_VERSION
 from tests.upgrade.test_sqlite_migration import (
     MIGRATION_PROGRAM,
     STATE_KEY,
+    copy_directory,
+    execute_query,
     extract_replica,
     read_content,
 )
@@ -130,3 +137,33 @@ def test_backup_from_before_the_return_discards_no_version(extract_federation, t
 
     assert read_stored_state(node).head == expected_head
     assert read_stored_state(node).head_manifest.version == HEAD_VERSION + 1
+
+
+def test_interrupted_migration_does_not_replace_later_versions(tmp_path):
+    """The previous release runs again after each kill, if its store is still in place."""
+    node, rerun_count = extract_replica(tmp_path, format_version=1), 0
+    copy_directory(node.data_directory, tmp_path / "original")
+    later_key = get_audit_key(10**6)
+
+    for _ in kill_at_each_step(node.path, program=MIGRATION_PROGRAM):
+        if get_sqlite_path(node).exists() and (node.data_directory / "ledger.migrated").exists():
+            rerun_count += 1
+            execute_query(node, "INSERT INTO records VALUES (?, ?, 1)", later_key, b"later")
+            migrate_single_replica(node)
+            assert later_key in read_content(node)[1]
+        copy_directory(tmp_path / "original", node.data_directory)
+
+    assert rerun_count
+
+
+def test_initial_store_does_not_replace_an_interrupted_migration(tmp_path):
+    node = extract_replica(tmp_path)
+    migrate_single_replica(node)
+    expected_content = read_content(node)
+    node.ledger_directory.rename(node.data_directory / "ledger.migrated")
+    create_initial_store(node, has_records=True)
+
+    migrate_single_replica(node)
+
+    assert read_content(node) == expected_content
+    assert len(list(node.data_directory.glob("before-ledger-*/store.sqlite"))) == 2

@@ -1,9 +1,10 @@
 """The files of a released store, and the atomic step that replaces them with a ledger.
 
-The new ledger is written in `data/migration`. Renaming it to `data/ledger.migrated` is the commit.
-Before it, the released store is unchanged. After it, `finish_migration` moves the released files
-aside, so that the previous release cannot serve their outdated versions, and moves the ledger into
-place. Every function here needs the lock of the node directory, and blocks.
+The new ledger is written in `data/migration`, and renamed to `data/ledger.migrated`. The released
+store then moves aside, so that the previous release cannot serve its outdated versions. That is the
+commit, after which the ledger moves into place.
+
+Every function here needs the lock of the node directory, and blocks.
 """
 
 import contextlib
@@ -80,19 +81,40 @@ def replace_released_store(node: NodeDirectory, entries: Sequence[Entry]) -> Non
         if entries:
             ledger.write_released(entries[-1].id)
         ledger.path.rename(_get_committed_directory(node))
-    finish_migration(node)
+    _install_ledger(node, _list_store_paths(node))
+
+
+def _list_store_paths(node: NodeDirectory) -> list[Path]:
+    return [*list_sqlite_paths(node), get_etcd_directory(node), get_guard_path(node)]
 
 
 def finish_migration(node: NodeDirectory) -> None:
-    """Complete a committed migration, if there is one. A repeated call continues the last one."""
+    """Complete or undo an interrupted migration. A repeated call continues the last one.
+
+    The previous release may have run since, so a store that is in place is never moved here.
+    """
     committed_directory = _get_committed_directory(node)
     if not committed_directory.exists():
         return
+    store_path = next(filter(Path.exists, (get_sqlite_path(node), get_etcd_directory(node))), None)
+    if store_path is None:
+        return _install_ledger(node, _list_store_paths(node))
+    archive_name = _get_archive_name(committed_directory.stat().st_mtime)
+    if (store_path.parent / archive_name / store_path.name).exists():
+        return _install_ledger(node, [])  # The next migration compares this new store with it.
+    with create_work_directory(node) as path:
+        with contextlib.suppress(OSError):  # Only if it is empty.
+            (store_path.parent / archive_name).rmdir()
+        committed_directory.rename(path / "ledger")
+        sync_directory(node.data_directory)
+
+
+def _install_ledger(node: NodeDirectory, store_paths: Sequence[Path]) -> None:
+    committed_directory = _get_committed_directory(node)
     sync_directory(node.data_directory)
     # A ledger exists here only if the operator returned to the previous release in between.
-    paths = (get_etcd_directory(node), get_guard_path(node), node.ledger_directory)
     # The time must not change between two calls, or a database would be parted from its log.
-    _archive_paths((*list_sqlite_paths(node), *paths), committed_directory.stat().st_mtime)
+    _archive_paths((*store_paths, node.ledger_directory), committed_directory.stat().st_mtime)
     committed_directory.rename(node.ledger_directory)
     sync_directory(node.data_directory)
 
@@ -103,8 +125,12 @@ def archive_sqlite_store(node: NodeDirectory) -> None:
     _archive_paths(list_sqlite_paths(node)[::-1], change_time, "-unused")
 
 
+def _get_archive_name(archive_time: float) -> str:
+    return _ARCHIVE_PREFIX + time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(archive_time))
+
+
 def _archive_paths(paths: Sequence[Path], archive_time: float, suffix: str = "") -> None:
-    archive_name = _ARCHIVE_PREFIX + time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(archive_time))
+    archive_name = _get_archive_name(archive_time)
     for path in filter(Path.exists, paths):
         archive = path.parent / (archive_name + suffix)  # `data/consensus` may be a mount point.
         create_directory(archive)

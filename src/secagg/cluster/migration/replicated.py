@@ -93,6 +93,8 @@ class MigrationReport(msgspec.Struct, frozen=True):
     """The term and the index of the last entry. The highest log has every committed entry."""
     store_position: StorePosition
     """Unlike `log_position`, it stays if etcd exits on the store."""
+    environment_failure: str = ""
+    """Why etcd last exited, if the machine and not the store is the cause."""
 
 
 def _select_ledgers(summaries: Mapping[str, LedgerSummary]) -> dict[str, LedgerSummary]:
@@ -265,11 +267,14 @@ class ReplicatedMigration:
                         exit_code = await asyncio.wait_for(process.wait_for_exit(), timeout_seconds)
                     except TimeoutError:
                         continue
-            self._exit_count += exit_code >= 0 and not process.find_environment_failure()
+            failure = process.find_environment_failure() or ""
+            self._report = msgspec.structs.replace(self._report, environment_failure=failure)
+            self._exit_count += exit_code >= 0 and not failure
             if self._exit_count >= _MAX_EXIT_COUNT:
                 # The directory is damaged or removed, so the next most recent log must campaign.
                 self._report = msgspec.structs.replace(self._report, log_position=(0, 0))
-            warn_once(logger, f"etcd exited on the copy with exit_code={exit_code}; see {log_path}")
+            cause = failure or f"exit_code={exit_code}"
+            warn_once(logger, f"etcd exited on the copy with {cause}; see {log_path}")
             await asyncio.sleep(_RETRY_SECONDS)
 
     async def _export_entries(
@@ -305,8 +310,7 @@ class ReplicatedMigration:
                     tasks, timeout=_QUORUM_WARNING_SECONDS, return_when=asyncio.FIRST_COMPLETED
                 )
                 if not done:
-                    cause = f"the etcd directories of {', '.join(names)} form no quorum"
-                    self._report_wait(str(DamagedStoreError(cause)))
+                    self._report_wait(await self._describe_missing_quorum(names))
             done, _ = await asyncio.wait(tasks, timeout=_SLOW_MEMBER_SECONDS)
         finally:
             for task in tasks:
@@ -315,6 +319,21 @@ class ReplicatedMigration:
         results = [task.result() for task in done]
         newest_revision = max(revision for revision, _ in results)
         return newest_revision, [copy for revision, copy in results if revision == newest_revision]
+
+    async def _describe_missing_quorum(self, names: Collection[str]) -> str:
+        """The remedy for a damaged store discards versions, so another cause goes first."""
+        reports, _ = await self._survey_peers()
+        failures = [
+            f"{name}: {report.environment_failure}"
+            for name, report in sorted(reports.items())
+            if report.environment_failure
+        ]
+        if failures:
+            return (
+                f"etcd cannot run on the copy of the store ({'; '.join(failures)}). The migration "
+                "continues once that is corrected; it needs space for the copy and 64 MB more"
+            )
+        return str(DamagedStoreError(f"the etcd directories of {', '.join(names)} form no quorum"))
 
     async def _read_member(self, name: str) -> tuple[int, StoreCopy]:
         node = self._node
