@@ -1,9 +1,13 @@
 """Arrays are added by position, so a value whose labels are not its positions is refused."""
 
+import numpy as np
 import pytest
+from safetensors.numpy import save
 
 from secagg.protocol.evaluation import Ratio, encode_metrics
 from secagg.protocol.task_values import InvalidValuesError, decode_sums, encode_values
+from secagg.protocol.vector.model import Model
+from secagg.site.training import InvalidResultError, convert_tensor
 from tests.support.extras import import_extra
 
 pd = import_extra("pandas")
@@ -52,3 +56,11 @@ def test_remedies_and_positional_values_are_accepted():
         "series": [3, 4],
         "table": [[5, 6]],
     }
+
+
+def test_trainer_may_return_no_labeled_tensor():
+    [tensor] = Model(save({"weight": np.zeros(2)})).tensors
+
+    with pytest.raises(InvalidResultError, match="'weight' has labels"):
+        convert_tensor(tensor, COUNTS)
+    assert convert_tensor(tensor, pd.Series([1.0, 2.0])).tolist() == [1, 2]

@@ -18,6 +18,8 @@ DELIMITERS = ",;\t|"
 
 _COLUMN_BY_HEADER = {"siteid": 0, "organization": 1, "organisation": 1}
 
+_CELL_ERROR_PATTERN = re.compile(r"#N/A|#[A-Z/0]+[!?]|Err:[0-9]{3}")
+
 
 @dataclass(frozen=True)
 class RosterRow:
@@ -94,6 +96,8 @@ def normalize_rows(
                 f"row {row_number}: organization={organization!r} of {row.site_id} is invalid: "
                 f"expected 1 to {MAX_ORGANIZATION_LENGTH} printable characters"
             )
+        elif placeholder := _describe_placeholder(row):
+            errors.append(f"row {row_number}: {placeholder}")
         spelling = spellings.setdefault(fold_organization(organization), organization)
         normalized_rows.append(RosterRow(row.site_id, spelling, row.row_number))
     if errors:
@@ -111,6 +115,16 @@ def read_roster(path: Path) -> list[RosterRow]:
         return parse_roster(text)
     except ConfigurationError as error:
         raise ConfigurationError(f"{path}: {error}") from None
+
+
+def _describe_placeholder(row: RosterRow) -> str | None:
+    """A spreadsheet exports these in place of a value, and each would count as an organization."""
+    name = _normalize_text(row.organization)
+    if row.site_id.lower() in ("total", "totals", "sum", "subtotal") and name.isdecimal():
+        return f"site_id={row.site_id!r} looks like a row of totals; delete it"
+    if name and (_CELL_ERROR_PATTERN.fullmatch(name) or not any(map(str.isalnum, name))):
+        return f"organization={name!r} of {row.site_id} is a placeholder; write out the name"
+    return None
 
 
 def parse_roster(text: str) -> list[RosterRow]:

@@ -173,7 +173,7 @@ def validate_name(name: object) -> None:
 
 def convert_to_array(name: str, value: Any) -> NDArray[Any]:
     """Return an array of float64, or of an exact integer type, whose values are all in range."""
-    if _has_labels(value):
+    if has_labels(value):
         raise InvalidValuesError(
             f"{name!r} holds labeled values, but arrays are added by position, and another site's "
             "labels may have another order. Return one name for each label, as with "
@@ -198,11 +198,11 @@ def convert_to_array(name: str, value: Any) -> NDArray[Any]:
     return array.astype(np.float64) if array.dtype.kind == "f" else array
 
 
-def _has_labels(value: Any, depth: int = 0) -> bool:
+def has_labels(value: Any, depth: int = 0) -> bool:
     """Whether `value` is or holds a table or a series whose labels are not its positions."""
     if isinstance(value, list | tuple):
         items = (item for item in value if not isinstance(item, int | float | np.generic))
-        return depth < _MAX_DIMENSION_COUNT and any(_has_labels(item, depth + 1) for item in items)
+        return depth < _MAX_DIMENSION_COUNT and any(has_labels(item, depth + 1) for item in items)
     if isinstance(indexes := getattr(value, "indexes", None), Mapping):  # xarray
         axes = list(indexes.values())
     elif hasattr(value, "axes"):  # pandas

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from secagg.errors import SecaggError
 from secagg.protocol.kernel import subtract_values
 from secagg.protocol.messages import WithdrawalReason
+from secagg.protocol.task_values import has_labels
 from secagg.protocol.vector.measurement import measure_tensor
 from secagg.protocol.vector.model import DTYPE_NAMES, Model, Segment, Tensor
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT, Update
@@ -163,6 +164,11 @@ def _select_numeric_metrics(metrics: object) -> dict[str, float]:
 
 
 def convert_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
+    if has_labels(trained):
+        raise InvalidResultError(
+            f"tensor {tensor.name!r} has labels, but is averaged by position; return its values in "
+            "the model's order, as with `series.reindex(LABELS).to_numpy()`"
+        )
     try:
         # PyTorch exports no bfloat16 to NumPy, and float32 holds each such value exactly.
         is_bfloat16 = str(getattr(trained, "dtype", None)) == "torch.bfloat16"

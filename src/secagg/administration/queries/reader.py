@@ -11,6 +11,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, TypeVar
 
+import numpy as np
 from numpy.typing import NDArray
 
 from secagg.administration.authority.trainer_config import parse_config_value
@@ -98,6 +99,12 @@ async def _load_average(client: ClusterClient, version: int | str | None) -> Arr
 
 def _convert_config(config: Mapping[str, ConfigValue] | None) -> TrainerConfig:
     """Apply the rules of the command line, which also turn a NumPy number into a plain one."""
+    for key, value in (config or {}).items():
+        if not isinstance(value, str | int | float | np.bool_ | np.integer | np.floating):
+            raise ConfigurationError(
+                f"config[{key!r}] has type {type(value).__name__}, expected a Boolean, an integer, "
+                "a float or a string; encode any other value, as with json.dumps"
+            )
     return {
         key: parse_config_value(key, json.dumps(value) if isinstance(value, str) else str(value))
         for key, value in (config or {}).items()
