@@ -400,7 +400,12 @@ def revoke_enrollment(
 ) -> None:
     """Revoke sites, operators or nodes. --set changes policy keys in the same step."""
     from secagg.administration.authority.credentials import revoke_keys
-    from secagg.administration.authority.membership import list_organization_sites, revoke_sites
+    from secagg.administration.authority.membership import (
+        list_organization_sites,
+        require_job_samples,
+        revoke_sites,
+    )
+    from secagg.administration.control.jobs import list_ended_jobs
     from secagg.identity.certificates import Role, parse_subject
 
     if not (site_ids or organizations or operator_names or node_names):
@@ -410,6 +415,13 @@ def revoke_enrollment(
         check_node_revocation(context, directory, node_names, timeout)
 
     revoked_ids: list[str] = []
+    ended_jobs: list[str] = []
+    is_checked = bool(site_ids or organizations) and not allow_stall
+    if is_checked and not offline and (jobs := _read_state(directory).jobs):
+        with contextlib.suppress(UnavailableError):  # The next step reports that.
+            ended_jobs = run_with_client(
+                directory, timeout, lambda client: list_ended_jobs(client, jobs)
+            )
 
     def decide(authority: "Authority", state: "AuthorityState") -> "Decision":
         groups = (list_organization_sites(state, name) for name in organizations or ())
@@ -420,8 +432,11 @@ def revoke_enrollment(
         state = revoke_keys(
             authority, state, operator_names or (), node_names or (), allow_stall=allow_stall
         )
+        decision = revoke_sites(authority, state, revoked_ids, values, allow_stall=allow_stall)
+        if is_checked:
+            require_job_samples(state, decision.state, ended_jobs)
         return dataclasses.replace(
-            revoke_sites(authority, state, revoked_ids, values, allow_stall=allow_stall),
+            decision,
             keyless_names=[holder for holder in holders if holder not in subjects],
         )
 

@@ -128,6 +128,12 @@ class ReplicaLinks:
         name = self._peers.config.name
         return next((verdicts[name] for verdicts in sources if name in verdicts), None)
 
+    def _select_active_states(self) -> dict[str, ClusterState]:
+        """An archived job sets no timeout and causes no load, unless all are archived."""
+        items = self.states.items()
+        active = {job: state for job, state in items if state.attempt or not state.is_archived}
+        return active or self.states
+
     @property
     def longest_liveness_seconds(self) -> float:
         """For a wait that must outlast the liveness timeout of any job."""
@@ -161,7 +167,7 @@ class ReplicaLinks:
                 sample_size=self.views[job].policy.sample_size if job in self.views else 0,
                 node_count=node_count,
             )
-            for job, state in self.states.items()
+            for job, state in self._select_active_states().items()
         ] or [Workload.create(Settings(), 0, 0, node_count)]
         return dataclasses.replace(
             min(workloads, key=lambda item: item.round_seconds),
@@ -398,7 +404,7 @@ class ReplicaLinks:
         self.states[state.job] = state
         for job, item in list(self.states.items()):
             self.states[job] = item.adopt_federation(self.federation)
-        settings = (item.current_settings for item in self.states.values())
+        settings = (item.current_settings for item in self._select_active_states().values())
         self.settings = min(settings, key=lambda item: item.round_seconds)
         self._workload = None
         self.changed.notify()

@@ -67,6 +67,7 @@ async def record_needed_worker_count(
             [
                 (view.policy.sample_size, view.state.base_manifest.model.size)
                 for view in links.views.values()
+                if not view.state.is_archived
             ]
         )
 

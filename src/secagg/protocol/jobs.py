@@ -15,7 +15,9 @@ from secagg.errors import ConfigurationError
 
 DEFAULT_JOB = "default"
 MAX_JOB_COUNT = 16
-"""Every process of every node holds a view of each job, and each core holds its model."""
+"""Of those that are not archived. Each core holds their models."""
+MAX_TOTAL_JOB_COUNT = 64
+"""With the archived ones. Every process holds a view of each, and every ledger entry names it."""
 _JOB_NAME_PATTERN = "[a-z][a-z0-9_-]{0,31}"
 """Safe as a file name on a case-insensitive disk, as a URL segment and as a metric label."""
 

@@ -204,6 +204,21 @@ def revoke_sites(
     return Decision(decision.state, notes=[*decision.notes, note])
 
 
+def require_job_samples(
+    previous: AuthorityState, state: AuthorityState, ended_jobs: Collection[str]
+) -> None:
+    """Raise if the roster of `state` can no longer fill the sample of a further job."""
+    organizations = [_list_organizations(item.roster.sites) for item in (previous, state)]
+    for job in sorted(state.jobs.keys() - set(ended_jobs)):
+        policy = state.select_job(job).policy
+        old_shortfall, shortfall = (describe_shortfall(policy, names) for names in organizations)
+        if shortfall and not old_shortfall:
+            raise ConfigurationError(
+                f"this change would stop the job {job}: {shortfall}. Nothing was changed; change "
+                f"it with `secagg settings set --job {job}`, or pass --allow-stall"
+            )
+
+
 def _get_organizations(state: AuthorityState) -> dict[str, str]:
     """Return the organization of each invited, enrolled or revoked site, by its ID."""
     return state.invited_sites | {entry.site_id: entry.organization for entry in state.roster.sites}

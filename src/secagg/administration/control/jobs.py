@@ -7,7 +7,7 @@ in the authority's record before it is sent, so no serial number is signed twice
 import contextlib
 import dataclasses
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -261,6 +261,16 @@ async def commit_job_decision(
                 decision = dataclasses.replace(decision, notes=[note, *decision.notes])
             await _install_policy(client, authority.path, state.merge_job(decision.state), status)
     return decision
+
+
+async def list_ended_jobs(client: ClusterClient, recorded_jobs: Iterable[str]) -> list[str]:
+    """Return those that are archived, or that the cluster lacks."""
+    job_names = (await client.get_status()).job_names
+    return [
+        job
+        for job in recorded_jobs
+        if job not in job_names or (await client.select_job(job).get_status()).is_archived
+    ]
 
 
 async def merge_reported_incarnations(

@@ -29,7 +29,7 @@ from secagg.protocol.archive import ArchiveVote
 from secagg.protocol.operations import ArchiveJob, ChangeBase, CreateJob, OperatorCommand
 from secagg.protocol.rounds.audit import add_audit_record
 from secagg.protocol.rounds.commands import apply_command, change_base, require_unrevoked_key
-from secagg.protocol.rounds.job_list import create_job
+from secagg.protocol.rounds.job_list import create_job, require_job_capacity
 from secagg.protocol.rounds.joint_draw import JointDraw
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
@@ -98,6 +98,7 @@ class Driver:
     async def execute_command(
         self, command: OperatorCommand, operator: str, key_fingerprint: str
     ) -> None:
+        self._require_job_capacity(command)  # Before a model is copied.
         if isinstance(command, ChangeBase):
             await prepare_base(
                 self._services, self._store.ledger, self.leader.view.state, command.signed_base
@@ -113,6 +114,7 @@ class Driver:
             if command.token != self._store.command_token:
                 raise UnavailableError("another command or a new leader preceded this command")
             self._store.replace_command_token()
+            self._require_job_capacity(command)
             now = self._get_time()
             match command:
                 case ChangeBase():
@@ -135,6 +137,12 @@ class Driver:
 
         await self._submit(propose_command, is_command=True)
         logger.info("executed command %s of operator %s", type(command).__name__, operator)
+
+    def _require_job_capacity(self, command: OperatorCommand) -> None:
+        if isinstance(command, CreateJob):
+            require_job_capacity(self._store.states, command.job)
+        elif isinstance(command, ArchiveJob) and not command.is_archived:
+            require_job_capacity(self._store.states, self._job)
 
     async def commit_checkpoint(self, checkpoint: Checkpoint) -> None:
         """The sender learns from the committed state whether the checkpoint was refused."""

@@ -49,7 +49,8 @@ def apply_command(
                 for key in Settings.__struct_fields__
                 if command.keys is None or key in command.keys
             }
-            return Proposal(replace(view.state, settings=replace(view.state.settings, **changes)))
+            settings = replace(view.state.settings, **changes)
+            return Proposal(_change_settings(view.state, settings))
         case ArchiveJob():
             return Proposal(replace(view.state, is_archived=command.is_archived))
         case ChangeTag():
@@ -63,6 +64,13 @@ def apply_command(
             return _change_membership(view, command)
         case ChangeCredentials():
             return _change_credentials(view, command)
+
+
+def _change_settings(state: ClusterState, settings: Settings) -> ClusterState:
+    slot_at = state.slot_at
+    if slot_at is not None and settings.round_seconds != state.settings.round_seconds:
+        slot_at = min(slot_at, state.updated_at)  # Staggering moves it ahead by the old period.
+    return replace(state, settings=settings, slot_at=slot_at)
 
 
 def _change_tag(state: ClusterState, command: ChangeTag) -> ClusterState:

@@ -1,9 +1,11 @@
 """The command that adds a job to the federation."""
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from secagg.errors import ConfigurationError
-from secagg.protocol.jobs import MAX_JOB_COUNT
+from secagg.protocol.jobs import MAX_JOB_COUNT, MAX_TOTAL_JOB_COUNT
 from secagg.protocol.manifest import Manifest, create_genesis_manifest
 from secagg.protocol.membership import Policy, verify_policy
 from secagg.protocol.operations import CreateJob
@@ -28,14 +30,27 @@ def verify_job(view: StateView, command: CreateJob) -> tuple[Policy, Manifest]:
     return policy, manifest
 
 
+def require_job_capacity(states: Mapping[str, ClusterState], job: str) -> None:
+    """Raise unless `job`, which may be new or archived, can train beside the others."""
+    others = [state for name, state in states.items() if name != job]
+    if sum(not state.is_archived for state in others) >= MAX_JOB_COUNT:
+        raise ConfigurationError(
+            f"the federation already trains the maximum of {MAX_JOB_COUNT} jobs; end one with "
+            "`secagg job archive`"
+        )
+    if len(others) >= MAX_TOTAL_JOB_COUNT:
+        raise ConfigurationError(
+            f"the federation already has the maximum of {MAX_TOTAL_JOB_COUNT} jobs, with the "
+            "archived ones; continue one of those with `secagg model replace`"
+        )
+
+
 def create_job(view: StateView, command: CreateJob) -> Proposal:
     """`view` is of any job. The new job's model must be stored on a majority."""
     federation = view.state
     verify_job(view, command)
     if command.job in federation.job_names:
         raise ConfigurationError(f"job={command.job!r} already exists; choose another name")
-    if len(federation.job_names) >= MAX_JOB_COUNT:
-        raise ConfigurationError(f"the federation already has the maximum of {MAX_JOB_COUNT} jobs")
     state = ClusterState(
         job=command.job,
         head=command.manifest,

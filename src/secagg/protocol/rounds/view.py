@@ -7,7 +7,7 @@ import numpy as np
 
 from secagg.errors import UnavailableError
 from secagg.protocol.descriptor import RunContext
-from secagg.protocol.jobs import MAX_JOB_COUNT
+from secagg.protocol.jobs import MAX_TOTAL_JOB_COUNT
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
 from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.rounds.publication_reserve import get_extra_reserve_seconds
@@ -25,7 +25,7 @@ from secagg.protocol.wire import BlobRef, BytesLike, Flags, list_positions, unpa
 Blobs = Mapping[bytes, BytesLike]
 """Verified blob contents by digest."""
 
-_verify_policy = lru_cache(maxsize=2 * MAX_JOB_COUNT)(verify_policy)
+_verify_policy = lru_cache(maxsize=2 * MAX_TOTAL_JOB_COUNT)(verify_policy)
 
 
 def list_share_tables(run: Run) -> list[BlobRef]:
