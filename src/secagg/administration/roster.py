@@ -96,8 +96,6 @@ def normalize_rows(
                 f"row {row_number}: organization={organization!r} of {row.site_id} is invalid: "
                 f"expected 1 to {MAX_ORGANIZATION_LENGTH} printable characters"
             )
-        elif placeholder := _describe_placeholder(row):
-            errors.append(f"row {row_number}: {placeholder}")
         spelling = spellings.setdefault(fold_organization(organization), organization)
         normalized_rows.append(RosterRow(row.site_id, spelling, row.row_number))
     if errors:
@@ -112,7 +110,10 @@ def read_roster(path: Path) -> list[RosterRow]:
     except OSError as error:
         raise ConfigurationError(f"cannot read roster {path}: {error.strerror}") from None
     try:
-        return parse_roster(text)
+        for row in (rows := parse_roster(text)):
+            if placeholder := _describe_placeholder(row):
+                raise ConfigurationError(f"row {row.row_number}: {placeholder}")
+        return rows
     except ConfigurationError as error:
         raise ConfigurationError(f"{path}: {error}") from None
 
