@@ -18,7 +18,7 @@ LAYERS = [
     {"cluster"},
     {"transport"},
     {"identity", "model_files", "model_parts"},
-    {"storage"},
+    {"storage", "restarts"},
     {
         "configuration",
         "concurrency",

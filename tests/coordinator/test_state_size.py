@@ -44,10 +44,19 @@ def submit_state(driver, state):
 
 def test_large_state_accepts_only_a_change_that_adds_nothing(driver):
     with pytest.raises(ConfigurationError, match="expected at most 655360"):
-        submit_state(driver, replace(STATE, signed_revocations=(bytes(300),)))
+        submit_state(driver, replace(STATE, signed_waivers=(bytes(300),)))
     driver._store.commit_proposal.assert_not_called()
 
     submit_state(driver, replace(STATE, settings=Settings(paused=True)))
+
+    driver._store.commit_proposal.assert_called_once()
+
+
+@pytest.mark.parametrize(
+    "changes", [{"signed_revocations": (bytes(300),)}, {"roster": create_blob_ref(0, bytes(999))}]
+)
+def test_large_state_accepts_a_revocation(driver, changes):
+    submit_state(driver, replace(STATE, **changes))
 
     driver._store.commit_proposal.assert_called_once()
 

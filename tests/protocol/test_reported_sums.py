@@ -29,6 +29,10 @@ def test_malformed_set_is_ignored(item):
     assert not select_sums([KnownSums((item,))] * 4)
 
 
+def test_set_beyond_the_largest_sample_is_ignored():
+    assert not select_sums([KnownSums((pack_indexes(range(300_000)),))] * 4)
+
+
 def test_set_with_an_index_beyond_the_roster_is_adopted():
     sums = KnownSums((pack_indexes([0, 1, 4, 2**32 - 1]),))
     assert select_sums([sums] * 4) == sums

@@ -1,7 +1,6 @@
 """The keys of `--set` and of a scenario's `[settings]` table, with their valid ranges."""
 
 import difflib
-import re
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, get_args
@@ -10,13 +9,24 @@ import msgspec
 
 from secagg.configuration import MAX_WORKER_COUNT
 from secagg.errors import ConfigurationError
-from secagg.protocol.parameters import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, ThreatModel
+from secagg.protocol.parameters import (
+    MAX_SAMPLE_SIZE,
+    MAX_STORED_SAMPLE_SIZE,
+    MIN_SAMPLE_SIZE,
+    ThreatModel,
+)
 from secagg.protocol.privacy.clip_norms import (
     CLIP_NORMS_RULE,
     parse_clip_norms,
     validate_value_count,
 )
-from secagg.protocol.settings import MAX_METRIC_COUNT, Settings
+from secagg.protocol.settings import (
+    MAX_VERSIONS_RANGE,
+    METRICS_RULE,
+    ROUND_SECONDS_RANGE,
+    Settings,
+    are_metrics_valid,
+)
 from secagg.protocol.trainer_version import (
     NO_TRAINER_VERSION_WORDS,
     TRAINER_VERSION_RULE,
@@ -24,9 +34,6 @@ from secagg.protocol.trainer_version import (
 )
 from secagg.protocol.vector.precision import MAX_TOLERANCE, MIN_TOLERANCE
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT
-
-_MAX_STORED_SAMPLE_SIZE = 8000
-"""The state record of a larger sample may not fit into one store transaction."""
 
 POLICY_KEYS = (
     "sample_size",
@@ -55,7 +62,6 @@ POLICY_KEYS = (
 )
 
 _MAX_CLIP_NORMS_LENGTH = 1000
-_METRIC_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_./@-]{0,63}")
 _BOOLEANS = {"true": True, "yes": True, "on": True, "1": True}
 _BOOLEANS |= {"false": False, "no": False, "off": False, "0": False}
 
@@ -90,9 +96,7 @@ def _create_number_rule(
 def _parse_metrics(value: Any) -> tuple[str, ...]:
     if isinstance(value, str):
         value = [name.strip(" \"'") for name in value.strip("[]").split(",") if name.strip()]
-    if not isinstance(value, list | tuple) or not all(map(_METRIC_PATTERN.fullmatch, value)):
-        raise ValueError
-    if len(value) > MAX_METRIC_COUNT or len(set(value)) < len(value):
+    if not isinstance(value, list | tuple) or not are_metrics_valid(value):
         raise ValueError
     return tuple(value)
 
@@ -123,16 +127,12 @@ def _parse_evaluation_clip_norms(value: Any) -> str | None:
 
 _BOOLEAN_RULE = _Rule("true or false", lambda value: _BOOLEANS[str(value).lower()])
 _RULES = {
-    "round_seconds": _create_number_rule(float, 8, 86_400),
+    "round_seconds": _create_number_rule(float, *ROUND_SECONDS_RANGE),
     "back_to_back": _BOOLEAN_RULE,
-    "max_versions": _create_number_rule(int, 1, 10**9, "unlimited"),
-    "metrics": _Rule(
-        f"at most {MAX_METRIC_COUNT} distinct names separated by commas, each matching "
-        f"{_METRIC_PATTERN.pattern}",
-        _parse_metrics,
-    ),
+    "max_versions": _create_number_rule(int, *MAX_VERSIONS_RANGE, "unlimited"),
+    "metrics": _Rule(METRICS_RULE, _parse_metrics),
     "paused": _BOOLEAN_RULE,
-    "sample_size": _create_number_rule(int, MIN_SAMPLE_SIZE, _MAX_STORED_SAMPLE_SIZE, "auto"),
+    "sample_size": _create_number_rule(int, MIN_SAMPLE_SIZE, MAX_STORED_SAMPLE_SIZE, "auto"),
     "min_survivors": _create_number_rule(int, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE, "auto"),
     "max_colluding_sites": _create_number_rule(int, 0, MAX_SAMPLE_SIZE, "auto"),
     "min_organizations": _create_number_rule(int, 1, MAX_SAMPLE_SIZE),

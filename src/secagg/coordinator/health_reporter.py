@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.path_latencies import PathLatencies
 from secagg.protocol.health import HealthReport
+from secagg.restarts import LoopErrors
 from secagg.transport.traffic import client_traffic, server_traffic
 
 
@@ -20,6 +21,7 @@ class HealthReporter:
         """Probes are no evidence that a node is busy with the round."""
         self.suspected_names: Collection[str] = ()
         """The nodes that this replica's judge suspects, or counts as lost."""
+        self._loop_errors: dict[tuple[str, str], LoopErrors] = {}
         self._is_idle = False
         self._failed_at = self._sampled_at = get_monotonic_time()
         self._totals = self._read_totals()
@@ -29,6 +31,9 @@ class HealthReporter:
         """Repeat the call while the failure lasts. Each one counts for one probe interval."""
         self._failed_at = get_monotonic_time()
         self.set_measurements(failure=cause)
+
+    def get_loop_errors(self, job: str, loop_name: str) -> LoopErrors:
+        return self._loop_errors.setdefault((job, loop_name), LoopErrors(loop_name))
 
     def set_measurements(self, **values: Any) -> None:
         self.report = replace(self.report, **values)
@@ -54,6 +59,10 @@ class HealthReporter:
         now = get_monotonic_time()
         if self.report.failure and now - self._failed_at > 1.5 * interval_seconds:
             self.set_measurements(failure="")
+        items = self._loop_errors.items()
+        job_errors = {job: text for (job, _), errors in items if (text := errors.description)}
+        if job_errors != self.report.job_errors:
+            self.set_measurements(job_errors=job_errors)
         seconds = now - self._sampled_at
         # A timer with this interval may expire just too early, which would double the interval.
         if not self._is_idle and seconds >= 0.9 * interval_seconds:

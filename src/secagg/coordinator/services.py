@@ -22,9 +22,11 @@ from secagg.identity.tls import (
 )
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.rounds.view import RunView
+from secagg.restarts import restart_after_errors
 from secagg.storage.archive.buckets import BucketLoader
 from secagg.storage.blobs import BlobStore
 from secagg.storage.ledger.entry import EntryId
+from secagg.storage.store import StoreDamageError
 from secagg.transport.client import HttpClient
 from secagg.transport.job_client import create_job_client
 
@@ -78,18 +80,23 @@ class ProcessServices:
         return self._jobs[job]
 
     async def run_for_each_job(
-        self, run_job: Callable[["NodeServices"], Coroutine[Any, Any, object]]
+        self, loop_name: str, run_job: Callable[["NodeServices"], Coroutine[Any, Any, object]]
     ) -> NoReturn:
+        """An error restarts only that job's loop, and shows in the status under `loop_name`."""
         await run_for_each_job(
             lambda: dict.fromkeys((DEFAULT_JOB, *self.links.states)),
             self.links.changed,
-            lambda job: run_job(self.get_job(job)),
+            lambda job: restart_after_errors(
+                lambda: run_job(self.get_job(job)),
+                self.health.get_loop_errors(job, loop_name),
+                (StoreDamageError, MemoryError),
+            ),
         )
 
     def list_loops(self) -> list[Coroutine[Any, Any, Any]]:
         return [
             self.links.run(),
-            self.run_for_each_job(lambda services: services.follower.run()),
+            self.run_for_each_job("follower", lambda services: services.follower.run()),
             self.credentials.run(),
             report_descriptor_exhaustion_forever(self.links),
         ]

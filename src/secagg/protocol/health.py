@@ -73,6 +73,8 @@ class HealthReport(Document, frozen=True, kw_only=True, omit_defaults=True):
     """Unix seconds. It is for the status report, and affects no verdict."""
     is_refusing_sites: bool = False
     """Whether a worker has no descriptor for another site. It is also only for the report."""
+    job_errors: dict[str, str] = {}  # noqa: RUF012
+    """By job: which of its loops keeps restarting. That too affects no verdict."""
 
 
 @dataclass(frozen=True)

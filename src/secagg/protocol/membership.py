@@ -15,6 +15,8 @@ from secagg.protocol.wire import FORMAT_VERSION, Count, Digest, Document, decode
 ConfigValue = bool | int | float | str
 TrainerConfig = dict[str, ConfigValue]
 DEFAULT_MIN_CHANGED_SITES = 3
+_MAX_ENVELOPE_BYTES = 91
+"""The format version, the signature, both field names and the longest length prefix."""
 
 
 class RosterEntry(Document, frozen=True, array_like=True):
@@ -151,6 +153,8 @@ def sign_document(authority_key: Ed25519PrivateKey, document: Roster | Policy) -
 def verify_bytes(authority_key: bytes, purpose: Purpose, data: bytes) -> bytes:
     """Inverse of `sign_bytes`."""
     signed = decode(data, _Signed)
+    if len(data) > len(signed.payload) + _MAX_ENVELOPE_BYTES:  # The signature omits padding.
+        raise ProtocolError(f"the signed {purpose} has fields beside its payload and signature")
     verify_signature(
         authority_key, purpose, signed.payload, signed.signature, signer="the authority"
     )

@@ -265,6 +265,8 @@ class Report(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The last one that the site has stored, if the node is behind."""
     refuses_head: bool = False
     """Whether the site has seen a later version, or another history, than its node's head."""
+    has_error: bool = False
+    """Whether the site has recently restarted this job's agent after an error."""
     trainer_version: TrainerVersion | None = None
     open_seconds: Seconds | None = None
     """Until the site's window closes: 0 while it is closed, and None if it has no windows."""

@@ -16,6 +16,8 @@ from secagg.errors import ConfigurationError
 ThreatModel = Literal["malicious", "semi_honest"]
 
 MIN_SAMPLE_SIZE = 3
+MAX_STORED_SAMPLE_SIZE = 8000
+"""The state record of a larger sample may not fit into one store transaction."""
 MAX_SAMPLE_SIZE = 65_535
 # A sample up to this size uses the complete graph and is its own committee. It is also the
 # minimum committee size of a larger sample.

@@ -41,6 +41,7 @@ class ProblemCode(StrEnum):
     TENSORS_EXPOSED = "tensors_exposed"
     PAUSED = "paused"
     JOB_STALLED = "job_stalled"
+    JOB_ERROR = "job_error"
     NODE_DOWN = "node_down"
     NODE_DEGRADED = "node_degraded"
     OPEN_FILE_LIMIT = "open_file_limit"

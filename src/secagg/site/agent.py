@@ -113,7 +113,7 @@ class SiteAgent:
         observed_names = self._list_observed_jobs()
 
         def record_arrival(name: str) -> bool:
-            pending_names.remove(name)
+            pending_names.discard(name)
             return not pending_names
 
         async with contextlib.AsyncExitStack() as stack:

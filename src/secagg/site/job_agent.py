@@ -15,8 +15,10 @@ from secagg.configuration import ClientDirectory
 from secagg.errors import ProtocolError
 from secagg.logs import set_logged_job
 from secagg.protocol.membership import verify_policy
-from secagg.protocol.messages import Report
+from secagg.protocol.messages import KeysRequest, Report, Withdrawal, WithdrawalReason
 from secagg.protocol.signed_base import SignedBase, verify_base
+from secagg.protocol.wire import compute_digest
+from secagg.restarts import LoopErrors, restart_after_errors
 from secagg.site.models.downloads import Downloader
 from secagg.site.models.frozen_cache import FROZEN_DIRECTORY_NAME, DiskFrozenCache, FrozenCache
 from secagg.site.models.frozen_download import FrozenDownloader
@@ -71,7 +73,7 @@ class SharedServices:
 class JobAgent:
     """Runs one job of a `SiteAgent`, from the verification of versions to the uploads.
 
-    It has its own directory, guard, model and trainer, so no other job's failure reaches it.
+    It has its own directory, guard, model and trainer, and an error restarts only this job.
     """
 
     def __init__(self, shared: SharedServices, job: SiteJob, guard: Guard) -> None:
@@ -81,6 +83,7 @@ class JobAgent:
         self._credentials = shared.credentials
         self._guard = guard
         self._trainer_version = shared.trainer_versions.get(job.name)
+        self._errors = LoopErrors("agent")
         self._genesis_digest: bytes | None = None
         self._has_other_history = False
         """Whether the last head that the site tried to verify does not extend its versions."""
@@ -142,14 +145,38 @@ class JobAgent:
 
     async def run(self, until_version: int | None, record_arrival: Callable[[], bool]) -> None:
         """Call `record_arrival` once `until_version` is verified, and return if that is true."""
+        set_logged_job(self._connection.job)
+        await restart_after_errors(
+            lambda: self._run_loops(until_version, record_arrival),
+            self._errors,
+            wait=self._withdraw_from_runs,
+        )
 
+    async def _withdraw_from_runs(self, seconds: float) -> None:
+        """No attempt may wait for this site, and a full queue would block the other jobs."""
+        connection = self._connection
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await connection.send_report()
+                run = connection.status.run if connection.status else None
+                while True:
+                    if run:
+                        await connection.send(Withdrawal(run, WithdrawalReason.RESTARTED))
+                    request = await connection.requests.get()
+                    if isinstance(request, KeysRequest):
+                        run = compute_digest(request.descriptor)
+                    else:
+                        run = request.run
+
+    async def _run_loops(
+        self, until_version: int | None, record_arrival: Callable[[], bool]
+    ) -> None:
         async def follow_versions() -> None:
             await self._downloader.start()
             await self._follow_head(until_version)
             if not record_arrival():
                 await self._follow_head(None)
 
-        set_logged_job(self._connection.job)
         await run_until_first_returns(
             self._runs.run(),
             self._frozen.run(),
@@ -186,6 +213,7 @@ class JobAgent:
             signed_incarnation=known.signed_incarnation if is_other_recovery else b"",
             refuses_head=self._connection.is_ahead or self._has_other_history,
             spent_rho=self._runs.privacy_budget.read_spent_rho(),
+            has_error=self._errors.description is not None,
             trainer_version=self._trainer_version,
             open_seconds=None if open_seconds == math.inf else open_seconds,
             **self._link.get_report_fields(),

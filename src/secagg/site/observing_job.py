@@ -13,6 +13,7 @@ from secagg.errors import ProtocolError
 from secagg.logs import set_logged_job
 from secagg.protocol.messages import KeysRequest, Report, Withdrawal, WithdrawalReason
 from secagg.protocol.wire import compute_digest
+from secagg.restarts import LoopErrors, restart_after_errors
 from secagg.site.job_agent import SharedServices
 from secagg.site.models.versions import VersionTracker
 from secagg.site.network.link import Link
@@ -29,6 +30,7 @@ logger = logging.getLogger(__name__)
 class ObservingJob:
     def __init__(self, shared: SharedServices, job: str, guard: Guard) -> None:
         observer = SiteObserver()
+        self._errors = LoopErrors("verification of versions")
         self._credentials = shared.credentials
         self._connection = shared.connection.add_job(job, guard, observer, self._build_report)
         versions = VersionTracker(
@@ -50,12 +52,15 @@ class ObservingJob:
             certificate_expires_at=self._credentials.expires_at,
             process_ids=status.process_ids if status else (),
             spent_rho=self._privacy_budget.read_spent_rho(),
+            has_error=self._errors.description is not None,
             open_seconds=0.0,
         )
 
     async def run(self) -> NoReturn:
         set_logged_job(self._connection.job)
-        await run_until_first_raises(self._decline_runs(), self._verify_heads())
+        await run_until_first_raises(
+            self._decline_runs(), restart_after_errors(self._verify_heads, self._errors)
+        )
 
     async def _decline_runs(self) -> NoReturn:
         while True:
@@ -80,4 +85,4 @@ class ObservingJob:
                     await self.access.versions.verify_version(*head)
                 except (ProtocolError, RequestError, OSError) as error:
                     logger.error("cannot accept version %d: %s", head[0], error)
-                    await connection.changed.wait_until(lambda: get_new_head() != head)
+                    await asyncio.sleep(connection.heartbeat_seconds)

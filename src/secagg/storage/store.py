@@ -27,6 +27,10 @@ class StoreDamageError(SecaggError):
     """The local etcd member's data is wrong. The remedy is to discard it and to join again."""
 
 
+class OversizedValueError(ValueError):
+    """The value was not sent, so the store is unchanged."""
+
+
 class Store(Protocol):
     """Every method raises `UnavailableError` if the store does not answer."""
 
@@ -45,9 +49,11 @@ class Store(Protocol):
 
 
 def validate_value(value: bytes) -> None:
-    """Raise `ValueError` for a value that etcd might refuse, so that all stores agree."""
+    """Raise for a value that etcd might refuse, so that all stores agree."""
     if len(value) > MAX_VALUE_BYTES:
-        raise ValueError(f"value has byte_count={len(value)}, expected at most {MAX_VALUE_BYTES}")
+        raise OversizedValueError(
+            f"value has byte_count={len(value)}, expected at most {MAX_VALUE_BYTES}"
+        )
 
 
 class MemoryStore:

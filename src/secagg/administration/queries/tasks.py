@@ -45,7 +45,7 @@ class TaskResult:
         return self.record.request
 
     def list_excluded_sites(self) -> dict[TaskExclusion, list[str]]:
-        """Return the IDs of the omitted sites. Unlike `site_ids`, these are not certified."""
+        """Return the IDs of up to 30,000 omitted sites. Unlike `site_ids`, none is certified."""
         sites = self.roster.sites
         return {
             reason: [sites[index].site_id for index in unpack_indexes(data) if index < len(sites)]
@@ -54,7 +54,7 @@ class TaskResult:
 
     def describe_exclusions(self) -> list[str]:
         exclusions = {key: unpack_indexes(data) for key, data in self.record.exclusions.items()}
-        return describe_exclusions(self.roster, exclusions)
+        return describe_exclusions(self.roster, exclusions, self.record.unlisted_counts)
 
 
 def format_task_id(task_id: bytes) -> str:

@@ -37,7 +37,9 @@ async def run_core(services: ProcessServices, store: Store | None, worker_count:
     metrics = CoreMetrics(services.default_job)
     routes.append(web.get("/v1/metrics", metrics.send_metrics))
     if store is None:
-        loops: list[Coroutine[Any, Any, Any]] = [services.run_for_each_job(prefetch_share_tables)]
+        loops: list[Coroutine[Any, Any, Any]] = [
+            services.run_for_each_job("prefetch", prefetch_share_tables)
+        ]
     else:
         replica_routes, loops = await _prepare_replica(services, store)
         routes += replica_routes
@@ -51,7 +53,7 @@ async def run_core(services: ProcessServices, store: Store | None, worker_count:
         metrics.run(),
         record_needed_worker_count(services.directory, services.links, worker_count),
         Probes(services.default_job, None if services.is_read_only else store).run(),
-        services.run_for_each_job(lambda job: BlobPruner(job).run()),
+        services.run_for_each_job("pruner", lambda job: BlobPruner(job).run()),
         *loops,
     )
 
@@ -81,10 +83,10 @@ async def _prepare_replica(
         *leadership.list_routes(),
     ]
     loops: list[Coroutine[Any, Any, Any]] = [
-        services.run_for_each_job(lambda job: get_repairer(job.job).run()),
+        services.run_for_each_job("repair", lambda job: get_repairer(job.job).run()),
         leadership.run(),
     ]
     if not services.is_read_only:
         loops += [ledger.run(), LedgerScrubber(ledger, services.peers).run()]
-        loops.append(services.run_for_each_job(lambda job: get_archiver(job.job).run()))
+        loops.append(services.run_for_each_job("archiver", lambda job: get_archiver(job.job).run()))
     return routes, loops

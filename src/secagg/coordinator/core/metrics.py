@@ -107,7 +107,7 @@ class CoreMetrics:
         self._counters: dict[str, AttemptCounters] = defaultdict(AttemptCounters)
 
     async def run(self) -> NoReturn:
-        await self._services.process.run_for_each_job(self._count_attempts)
+        await self._services.process.run_for_each_job("attempt counter", self._count_attempts)
 
     async def _count_attempts(self, services: NodeServices) -> NoReturn:
         follower = services.follower

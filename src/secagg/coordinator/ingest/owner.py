@@ -85,7 +85,7 @@ class IngestOwner:
 
     async def run(self) -> NoReturn:
         await run_until_first_raises(
-            self._services.run_for_each_job(self._follow_runs),
+            self._services.run_for_each_job("ingest", self._follow_runs),
             self._adjust_budgets(),
             self._pace_downloads(),
             self._report_corruption(),

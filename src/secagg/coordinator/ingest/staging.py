@@ -169,7 +169,6 @@ class StagedRun:
 class Staging:
     def __init__(self, directory: Path, memory: UploadMemory | None = None) -> None:
         """Several directories may share the node's `memory`."""
-        directory.mkdir(parents=True, exist_ok=True)
         self._directory, self.memory = directory, memory or UploadMemory()
         self._writes = ThreadBatcher()
 

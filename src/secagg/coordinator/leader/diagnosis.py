@@ -12,7 +12,7 @@ from secagg.coordinator.leader.failing_organizations import (
 )
 from secagg.identity.renewal import RENEWAL_REMEDY, list_certificate_problems
 from secagg.protocol.health import NodeSample
-from secagg.protocol.jobs import format_job_option
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_option
 from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion, NodeStatus
 from secagg.protocol.rounds.eligibility import can_fill_sample
@@ -428,6 +428,30 @@ def list_capacity_problems(samples: Mapping[str, NodeSample]) -> Iterator[Proble
                 "raise its hard limit (`ulimit -n`, LimitNOFILE) or worker_count, and restart it",
                 nodes=(name,),
             )
+
+
+def list_job_error_problems(
+    samples: Mapping[str, NodeSample], job: str, roster: Roster, site_indexes: Sequence[int]
+) -> Iterator[Problem]:
+    """The default job's status shows the nodes' errors of every job."""
+    for name, sample in sorted(samples.items()):
+        errors = {item for report in sample.reports for item in report.job_errors.items()}
+        for failed_job, description in sorted(errors):
+            if job in (DEFAULT_JOB, failed_job):
+                yield Problem(
+                    ProblemCode.JOB_ERROR,
+                    f"the job {failed_job} has an error on {name}: {description}",
+                    "read that node's log",
+                    nodes=(name,),
+                )
+    if site_indexes:
+        yield Problem(
+            ProblemCode.JOB_ERROR,
+            f"{len(site_indexes)} site(s) restarted this job after an error",
+            "read the logs of these sites",
+            site_ids=tuple(roster.sites[i].site_id for i in site_indexes[:MAX_NAMED_SITE_COUNT]),
+            site_count=len(site_indexes),
+        )
 
 
 def list_expiry_problems(expiries: Sequence[tuple[int, str]]) -> Iterator[Problem]:

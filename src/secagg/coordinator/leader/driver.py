@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import dataclasses
-import functools
 import logging
 import math
 import random
@@ -21,12 +20,19 @@ from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
 from secagg.coordinator.leader.publication import Publication
 from secagg.coordinator.leader.state_store import StateStore
+from secagg.coordinator.ledger.tail import SupersededError
 from secagg.coordinator.link_messages import Hints
 from secagg.coordinator.replication import BlobReplicator
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.protocol.archive import ArchiveVote
-from secagg.protocol.operations import ArchiveJob, ChangeBase, CreateJob, OperatorCommand
+from secagg.protocol.operations import (
+    AbortReason,
+    ArchiveJob,
+    ChangeBase,
+    CreateJob,
+    OperatorCommand,
+)
 from secagg.protocol.rounds.audit import add_audit_record
 from secagg.protocol.rounds.commands import apply_command, change_base, require_unrevoked_key
 from secagg.protocol.rounds.job_list import create_job, require_job_capacity
@@ -37,9 +43,10 @@ from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.site_heartbeats import is_end_distant
 from secagg.protocol.rounds.state import SUM_REVEAL_PHASES, Checkpoint, ClusterState, Phase
 from secagg.protocol.rounds.state_size import describe_oversized_change, describe_oversized_opening
-from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal
+from secagg.protocol.rounds.transitions import CheckpointRejectedError, Proposal, abort_attempt
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import encode
+from secagg.storage.store import StoreDamageError
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +56,8 @@ _MIN_BATCHING_AGE_SECONDS = _PLAN_INTERVAL_SECONDS / _PLAN_AGE_FRACTION
 """From this age on, the timer delays a heartbeat by at most `_PLAN_AGE_FRACTION` of the age."""
 _MIN_THREADED_SAMPLE_SIZE = 1000
 _MIN_THREADED_TABLE_BYTES = 4 * 2**20
+_MISSING_MODEL_TIMEOUT_SECONDS = 20.0
+_REPLICA_ERRORS = (SupersededError, UnavailableError, StoreDamageError, OSError, MemoryError)
 Change = Callable[[StateView], Proposal | None]
 
 
@@ -175,13 +184,12 @@ class Driver:
             while True:
                 self._inbox.should_wake.clear()
                 await self._load_committed_view()
-                self._process_link_events()
-                has_changed = await self._apply_next_change() or await self._plan_step()
-                self._broadcast_hints()
-                if not has_changed:
-                    age_seconds = self._get_age_seconds()
-                    self._inbox.batches_reports = age_seconds >= _MIN_BATCHING_AGE_SECONDS
-                    await wait_for_event(self._inbox.should_wake, self._get_plan_interval())
+                try:
+                    await self._run_iteration()
+                except Exception as error:
+                    if self._must_end_term(error):
+                        raise
+                    await self._survive_error(error)
         finally:
             self._has_stopped = True
             if self._publication is not None:
@@ -189,6 +197,39 @@ class Driver:
             for _, future, _ in self._changes:
                 if not future.done():
                     future.set_exception(UnavailableError("this replica is no longer the leader"))
+
+    async def _run_iteration(self) -> None:
+        self._process_link_events()
+        has_changed = await self._apply_next_change() or await self._plan_step()
+        self._broadcast_hints()
+        if not has_changed:
+            age_seconds = self._get_age_seconds()
+            self._inbox.batches_reports = age_seconds >= _MIN_BATCHING_AGE_SECONDS
+            await wait_for_event(self._inbox.should_wake, self._get_plan_interval())
+
+    def _must_end_term(self, error: Exception) -> bool:
+        """Whether another replica may do better. Any other error would end each leader in turn."""
+        return self._store.has_failed_commit or isinstance(error, _REPLICA_ERRORS)
+
+    async def _survive_error(self, error: Exception) -> None:
+        """Serve commands until the next try. An attempt still ends at its deadline."""
+        errors = self._services.health.get_loop_errors(self._job, "driver")
+        next_try_at = self._get_time() + errors.record_error(error)
+        await self._load_committed_view()
+        view, now = self.leader.view, self._get_time()
+        if view.run is not None and now >= view.run.attempt.deadline:
+            message = f"the leader failed with {type(error).__name__}; read its log"
+            reason = AbortReason.DEADLINE_PASSED
+            await self._store.commit_proposal(
+                abort_attempt(view.state, view.run, reason, message, now), now
+            )
+        elif view.run is not None:
+            next_try_at = min(next_try_at, view.run.attempt.deadline)
+        while (seconds := next_try_at - self._get_time()) > 0:
+            self._inbox.should_wake.clear()
+            await self._load_committed_view()
+            if not await self._apply_next_change():
+                await wait_for_event(self._inbox.should_wake, seconds)
 
     def _get_age_seconds(self) -> float:
         """Return the age of the open phase, or of the wait before the next attempt."""
@@ -256,10 +297,17 @@ class Driver:
         async with self._store.command_lock if is_command else contextlib.nullcontext():
             if self._has_outdated_view():  # Another job's command has changed the federation.
                 return True
-            if isinstance(change, Checkpoint):
-                failures = await self._commit_checkpoints()
-            else:
-                failures = [await self._commit_change(change, is_command)]
+            try:
+                if isinstance(change, Checkpoint):
+                    failures = await self._commit_checkpoints()
+                else:
+                    failures = [await self._commit_change(change, is_command)]
+            except Exception as error:
+                if self._must_end_term(error):
+                    raise
+                self._services.health.get_loop_errors(self._job, "driver").record_error(error)
+                message = f"the leader failed with {type(error).__name__}; read its log"
+                failures = [ConfigurationError(message)]
         await self._load_committed_view()
         for failure in failures:
             if not (future := self._changes.popleft().future).done():
@@ -384,12 +432,17 @@ class Driver:
 
     async def _load_committed_view(self) -> None:
         if self._has_outdated_view():
-            view = await retry_until_available(
-                functools.partial(
-                    load_view_or_abort, self._services, self._store, self.leader.view
-                ),
-                0.1,
-            )
+            timeout_at = self._get_time() + _MISSING_MODEL_TIMEOUT_SECONDS
+
+            async def load_view() -> StateView:
+                try:
+                    return await load_view_or_abort(self._services, self._store, self.leader.view)
+                except UnavailableError as error:
+                    if self._get_time() > timeout_at:  # The next term serves commands without it.
+                        raise SupersededError(str(error)) from None
+                    raise
+
+            view = await retry_until_available(load_view, 0.1)
             self._view_adopted_at = self._get_time()
             self.leader.adopt_view(view, self._view_adopted_at)
 

@@ -4,10 +4,11 @@ Changes of the roster and the credentials are commands of the default job, and a
 wait for a model.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from secagg.concurrency import retry_until_available
 from secagg.coordinator.leader.driver import Driver
+from secagg.coordinator.link_messages import SiteEvent
 from secagg.errors import UnavailableError
 from secagg.protocol.jobs import format_job_suffix
 from secagg.protocol.operations import ChangeBase, OperatorCommand
@@ -15,6 +16,15 @@ from secagg.protocol.rounds.view import describe_missing_model
 from secagg.protocol.verdict import Problem, ProblemCode, Verdict
 
 _RETRY_INTERVAL_SECONDS = 0.1
+
+
+def select_latest_events(events: Sequence[SiteEvent]) -> list[SiteEvent]:
+    """The result keeps the order."""
+    latest: dict[object, SiteEvent] = {}
+    for event in reversed(events):
+        kind = type(event.message), event.departure is None, event.staged_run is None
+        latest.setdefault((event.index, kind), event)
+    return list(latest.values())[::-1]
 
 
 class StandbyDriver(Driver):
@@ -44,7 +54,10 @@ class StandbyDriver(Driver):
         return problem, *(item for item in problems if item.severity is not Verdict.STALLED)
 
     def _process_link_events(self) -> None:
-        pass
+        """Keep each site's latest event of each kind, because the wait has no limit."""
+        for link in (*self._inbox.closed_links, *self._hub.links):
+            if events := link.events.get(self._job):
+                link.events[self._job] = select_latest_events(events)
 
     async def _plan_step(self) -> bool:
         return False

@@ -15,6 +15,7 @@ from secagg.protocol.rounds.state import ClusterState, FederationState, get_vers
 from secagg.protocol.rounds.transitions import Proposal, stamp_state
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.wire import FORMAT_VERSION, encode
+from secagg.storage.store import OversizedValueError
 
 _COMMAND_TOKEN_BYTES = 16
 FederationChange = Callable[[ClusterState], Proposal | None]
@@ -50,6 +51,8 @@ class StateStore:
         """By job. A value is replaced when the job's or the federation's record changes."""
         self.spending = SpendingAccount()
         """The leader replaces it by that of the ledger's records before any driver starts."""
+        self.has_failed_commit = False
+        """If so, the store may hold a later state than `states`, and the term must end."""
         self.changed = Notifier()
         self.command_lock = asyncio.Lock()
         self.command_token = b""
@@ -98,14 +101,19 @@ class StateStore:
     async def _commit_state(self, proposal: Proposal, now: float, changes_federation: bool) -> None:
         state = self._stamp_state(proposal.state, now, changes_federation)
         version_key = get_version_key(state.head_manifest.version, state.job)
-        await self._writer.commit_entry(
-            encoded := encode(state),
-            proposal.records,
-            proposal.deleted_keys,
-            has_version=version_key in proposal.records,
-            job=state.job,
-        )
-        self.federation = state = StateRecord(encoded).state
+        state = StateRecord(encoded := encode(state)).state  # Every node must be able to read it.
+        try:
+            await self._writer.commit_entry(
+                encoded,
+                proposal.records,
+                proposal.deleted_keys,
+                has_version=version_key in proposal.records,
+                job=state.job,
+            )
+        except Exception as error:
+            self.has_failed_commit |= not isinstance(error, OversizedValueError)
+            raise
+        self.federation = state
         self.states = {job: item.adopt_federation(state) for job, item in self.states.items()}
         self.states[state.job] = state
         self._broadcast_state(state.job, encoded)

@@ -27,6 +27,12 @@ def _group_ineligible_sites(leader: Leader, now: float) -> dict[Exclusion, list[
     return groups
 
 
+def _list_failing_sites(leader: Leader) -> list[int]:
+    presence = leader.presence
+    indexes = (index for index in presence.connected if presence.get_report(index).has_error)
+    return sorted(filter(leader.view.roster.is_enrolled, indexes))
+
+
 def _list_trainer_version_problems(leader: Leader, indexes: list[int], now: float) -> list[Problem]:
     if not indexes:
         return []
@@ -160,6 +166,9 @@ def build_status(
             ),
             *diagnosis.list_node_problems(nodes, state.leader),
             *diagnosis.list_capacity_problems(samples),
+            *diagnosis.list_job_error_problems(
+                samples, state.job, leader.view.roster, _list_failing_sites(leader)
+            ),
             *diagnosis.list_expiry_problems(expiries),
         ),
     )

@@ -5,6 +5,7 @@ ones before the last, which alone makes it visible.
 """
 
 import asyncio
+import functools
 import logging
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
@@ -38,6 +39,7 @@ from secagg.protocol.tasks.records import (
     TaskStatus,
     get_result_part_key,
     get_task_key,
+    limit_exclusions,
     split_evidence,
 )
 from secagg.protocol.tasks.request import (
@@ -48,6 +50,7 @@ from secagg.protocol.tasks.request import (
     verify_task,
 )
 from secagg.protocol.wire import compute_digest, decode, encode
+from secagg.storage.store import OversizedValueError
 from secagg.transport.errors import ErrorCode, RequestError
 
 logger = logging.getLogger(__name__)
@@ -212,8 +215,8 @@ class TaskService:
         """Return why the change was refused. An error of the commit itself ends the term."""
         try:
             await self._term.commit_federation_change(change, self._links.clock.get_time)
-        except ConfigurationError as error:
-            return error
+        except (ConfigurationError, OversizedValueError) as error:
+            return ConfigurationError(str(error))
         return None
 
     async def _schedule_evaluations(self) -> NoReturn:
@@ -328,15 +331,19 @@ class TaskService:
         parts = await asyncio.to_thread(split_evidence, evidence) if evidence else []
         records = [{get_result_part_key(compute_digest(part)): part} for part in parts]
         for part_record in records[:-1]:
-            await self._term.commit_records(part_record)
+            await self._commit_when_it_fits(
+                functools.partial(self._term.commit_records, part_record)
+            )
             await self._budget.charge_work(1, sum(map(len, part_record.values())))
+        exclusions, unlisted_counts = limit_exclusions(outcome.exclusions)
         record = TaskRecord(
             task=open_task.task,
             opened_at=open_task.opened_at,
             ended_at=get_time(),
             failure=outcome.failure,
             site_count=outcome.site_count,
-            exclusions=outcome.exclusions,
+            exclusions=exclusions,
+            unlisted_counts=unlisted_counts,
             part_digests=tuple(map(compute_digest, parts)),
         )
         last_part: Mapping[str, bytes] = records[-1] if records else {}
@@ -350,7 +357,18 @@ class TaskService:
                 proposal, "CancelTask", record.request, *identity, time.time(), sequence_number
             )
 
-        await self._term.commit_federation_change(propose_end, get_time)
+        await self._commit_when_it_fits(
+            lambda: self._term.commit_federation_change(propose_end, get_time)
+        )
+
+    async def _commit_when_it_fits(self, commit: Callable[[], Awaitable[None]]) -> None:
+        """Each entry repeats a job's state, which is large only during an attempt."""
+        while True:
+            try:
+                return await commit()
+            except OversizedValueError as error:
+                warn_once(logger, f"a task's outcome waits for a smaller state: {error}")
+                await self._term.changed.wait(_WAIT_SECONDS)
 
 
 def list_leader_task_routes(get_service: Callable[[], TaskService]) -> list[web.RouteDef]:

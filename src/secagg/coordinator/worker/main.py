@@ -161,5 +161,5 @@ async def run_worker(services: ProcessServices) -> None:
         site_server,
         *services.list_loops(),
         ingest.run(),
-        services.run_for_each_job(run_hub),
+        services.run_for_each_job("session hub", run_hub),
     )

@@ -26,7 +26,7 @@ from secagg.protocol.rounds.state import ClusterState, RetryState, get_roster_ke
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
 from secagg.protocol.rounds.waivers import remove_waived_sums
-from secagg.protocol.settings import Settings
+from secagg.protocol.settings import Settings, validate_settings
 from secagg.protocol.signed_base import SignedBase, verify_base
 from secagg.protocol.tags import MAX_TAG_COUNT
 from secagg.protocol.wire import compute_digest, create_blob_ref, encode, format_fingerprint
@@ -49,7 +49,7 @@ def apply_command(
                 for key in Settings.__struct_fields__
                 if command.keys is None or key in command.keys
             }
-            settings = replace(view.state.settings, **changes)
+            settings = validate_settings(replace(view.state.settings, **changes))
             return Proposal(_change_settings(view.state, settings))
         case ArchiveJob():
             return Proposal(replace(view.state, is_archived=command.is_archived))

@@ -12,12 +12,14 @@ from secagg.protocol.operations import CreateJob
 from secagg.protocol.rounds.state import ClusterState, get_version_key
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
+from secagg.protocol.settings import validate_settings
 from secagg.protocol.wire import compute_digest, decode
 
 
 def verify_job(view: StateView, command: CreateJob) -> tuple[Policy, Manifest]:
     """Raise unless the authority has signed this job for this federation."""
     policy = verify_policy(view.authority_key, command.signed_policy, command.job)
+    validate_settings(command.settings)
     manifest = decode(command.manifest, Manifest)
     expected = create_genesis_manifest(
         manifest.model, manifest.published_at, manifest.frozen, command.job

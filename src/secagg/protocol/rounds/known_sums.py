@@ -1,6 +1,7 @@
 """The survivor sets whose vectors the coordinator has opened in one round."""
 
-from secagg.protocol.wire import Count, Digest, Document
+from secagg.protocol.parameters import MAX_STORED_SAMPLE_SIZE
+from secagg.protocol.wire import Count, Digest, Document, unpack_indexes
 
 _MIN_CAPACITY = 16
 _MAX_BYTES = 256 * 1024
@@ -9,6 +10,15 @@ _MAX_BYTES = 256 * 1024
 
 def _exceeds_capacity(set_count: int, byte_count: int) -> bool:
     return set_count >= _MIN_CAPACITY and byte_count >= _MAX_BYTES
+
+
+def is_possible_set(packed_indexes: bytes) -> bool:
+    """Whether an attempt can have these survivors. This bounds the bytes of `KnownSums`."""
+    site_count, remainder = divmod(len(packed_indexes), 4)
+    if remainder or not 0 < site_count <= MAX_STORED_SAMPLE_SIZE:
+        return False
+    indexes = unpack_indexes(packed_indexes)
+    return indexes == sorted(set(indexes))
 
 
 class BaseId(Document, frozen=True):

@@ -4,8 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 from secagg.protocol.descriptor import RunContext
-from secagg.protocol.rounds.known_sums import KnownSums
-from secagg.protocol.wire import unpack_indexes
+from secagg.protocol.rounds.known_sums import KnownSums, is_possible_set
 
 
 def select_credible_sums(context: RunContext, reports: Mapping[int, KnownSums]) -> KnownSums:
@@ -21,7 +20,7 @@ def select_credible_sums(context: RunContext, reports: Mapping[int, KnownSums]) 
     members = reports.keys() & set(context.committee)
 
     def is_credible(item: bytes, positions: set[int]) -> bool:
-        if not item or len(item) % 4 or not _is_ascending(unpack_indexes(item)):
+        if not is_possible_set(item):
             return False
         organizations = {context.sites[position].organization for position in positions}
         return len(members - positions) < context.parameters.threshold or (
@@ -31,7 +30,3 @@ def select_credible_sums(context: RunContext, reports: Mapping[int, KnownSums]) 
     return KnownSums(
         tuple(item for item, positions in witnesses.items() if is_credible(item, positions))
     )
-
-
-def _is_ascending(indexes: list[int]) -> bool:
-    return indexes == sorted(set(indexes))

@@ -1,6 +1,6 @@
 """Keeps the state record within one store transaction, which has 1 MiB.
 
-Known sums, revocations and checkpoints accumulate. Each can be refused, unlike the steps that close
+Known sums, tasks and checkpoints accumulate. Each can be refused, unlike the steps that close
 a phase or end an attempt, so their limits leave room for those steps at the largest sample size.
 """
 
@@ -19,7 +19,12 @@ def describe_oversized_opening(previous: ClusterState, state: ClusterState) -> s
 
 
 def describe_oversized_change(previous: ClusterState, state: ClusterState) -> str | None:
-    """Return why a command or a checkpoint is refused, or None. One that adds nothing passes."""
+    """Return why a command or a checkpoint is refused, or None. One that adds nothing passes.
+
+    So does a revocation. Only the authority can sign one, and it must never wait for room.
+    """
+    if (state.signed_revocations, state.roster) != (previous.signed_revocations, previous.roster):
+        return None
     byte_count = len(encode(state))
     refusal = _describe_excess(byte_count, MAX_CHANGED_BYTES)
     return refusal if refusal and byte_count > len(encode(previous)) else None

@@ -60,6 +60,8 @@ from secagg.protocol.wire import (
     pack_positions,
 )
 
+_MAX_NAME_LENGTH = 200
+_MAX_MESSAGE_LENGTH = 4000
 RETAINED_ATTEMPT_COUNT = 1000
 Exclusions = Mapping[int, Exclusion]
 KeyT = TypeVar("KeyT", bound=str)
@@ -485,7 +487,9 @@ def publish_version(
         _create_record(view, view.state, now),
         version=manifest.version,
         changed_site_count=version.changed_site_count,
-        exposed_tensors=version.rarely_changed_tensors,
+        exposed_tensors=tuple(
+            _shorten_text(name, _MAX_NAME_LENGTH) for name in version.rarely_changed_tensors
+        ),
     )
     state = update_floor_margin(state, view, record, view.state.exclusions, version.magnitudes)
     return _end_attempt(state, record, {get_version_key(manifest.version, state.job): head})
@@ -518,6 +522,7 @@ def abort_attempt(
         retry=derive_retry_state(state.retry, view, reason, run.exclusions),
         abort_count=state.abort_count + 1,
     )
+    message = _shorten_text(message, _MAX_MESSAGE_LENGTH)
     record = replace(_create_record(view, run, now), abort_reason=reason, abort_message=message)
     state = update_floor_margin(state, view, record, run.exclusions, magnitudes)
     return _end_attempt(state, record, {})
@@ -530,6 +535,12 @@ def abort_for_deadline(state: ClusterState, view: RunView, now: float) -> Propos
     )
     state = record_publication(state, view.state, now)
     return abort_attempt(state, view, AbortReason.DEADLINE_PASSED, message, now)
+
+
+def _shorten_text(text: str, max_length: int) -> str:
+    """A tensor's name has no limit. The end stays, because a message has its remedy there."""
+    half = max_length // 2
+    return text if len(text) <= max_length else f"{text[:half]}...{text[-half:]}"
 
 
 def _group_sites(view: RunView, keys_by_position: Mapping[int, KeyT]) -> dict[KeyT, bytes]:

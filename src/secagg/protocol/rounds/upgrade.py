@@ -8,8 +8,10 @@ from typing import Any
 import msgspec
 
 from secagg.protocol.operations import AbortReason, AttemptRecord
+from secagg.protocol.rounds.known_sums import is_possible_set
 from secagg.protocol.rounds.state import ClusterState, get_attempt_key
 from secagg.protocol.rounds.transitions import Proposal
+from secagg.protocol.settings import repair_settings
 from secagg.protocol.wire import (
     FORMAT_VERSION,
     Document,
@@ -50,12 +52,18 @@ def upgrade_state(data: bytes) -> Proposal:
     """Return the state in `data` and the records to commit with it.
 
     An earlier format's open attempt is aborted. A frozen survivor set counts as revealed, because
-    `data` may be out of date. The fields of calibrations and of other rounds' sums are dropped.
+    `data` may be out of date. The fields of calibrations and other rounds' sums are dropped, and
+    so are the invalid values that earlier releases accepted.
     """
     if data[:1] == bytes([FORMAT_VERSION]):
         return Proposal(decode(data, ClusterState))
     attempt = decode(data, _State).attempt
     state = decode(encode(decode(data, dict[str, Any]) | {"attempt": None}), ClusterState)
+    state = msgspec.structs.replace(
+        state,
+        settings=repair_settings(state.settings),
+        revealed_sets=tuple(filter(is_possible_set, state.revealed_sets)),
+    )
     if attempt is None:
         return Proposal(state)
     descriptor = decode(attempt.run.descriptor, _Descriptor)

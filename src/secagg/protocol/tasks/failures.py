@@ -58,7 +58,9 @@ def find_sample_error(request: TaskRequest, organizations: Sequence[str]) -> str
 
 
 def describe_exclusions(
-    roster: Roster, exclusions: Mapping[TaskExclusion, Sequence[int]]
+    roster: Roster,
+    exclusions: Mapping[TaskExclusion, Sequence[int]],
+    unlisted_counts: Mapping[TaskExclusion, int] | None = None,
 ) -> list[str]:
     """Return one line for each reason."""
     lines = []
@@ -67,7 +69,8 @@ def describe_exclusions(
         named = [index for index in indexes[:_MAX_NAMED_SITE_COUNT] if index < len(roster.sites)]
         names = [roster.sites[index].site_id for index in named]
         names += ["..."] * (len(indexes) > len(named))
-        lines.append(f"{len(indexes)} site(s) {_DESCRIPTIONS[reason]}: {', '.join(names)}")
+        site_count = len(indexes) + (unlisted_counts or {}).get(reason, 0)
+        lines.append(f"{site_count} site(s) {_DESCRIPTIONS[reason]}: {', '.join(names)}")
     return lines
 
 

@@ -28,6 +28,7 @@ from secagg.protocol.wire import (
 )
 
 _RESULT_PART_BYTES = 256 * 2**10
+_MAX_LISTED_SITE_COUNT = 30_000
 _MAX_RESULT_BYTES = 16 * 2**20
 _RECORD_KEY_PREFIX = "secagg/tasks/"
 TASK_KEYS_END = _RECORD_KEY_PREFIX + "g"
@@ -94,7 +95,9 @@ class TaskRecord(Document, frozen=True, kw_only=True):
     """The cause and its remedy, if the task has no result."""
     site_count: Count = 0
     exclusions: dict[TaskExclusion, bytes] = {}  # noqa: RUF012 - msgspec copies the default
-    """Roster indexes, packed by `pack_indexes`."""
+    """Roster indexes, packed by `pack_indexes`; see `limit_exclusions`."""
+    unlisted_counts: dict[TaskExclusion, Count] = {}  # noqa: RUF012
+    """The further sites with each reason."""
     part_digests: tuple[Digest, ...] = ()
     """Of the parts of the compressed `TaskEvidence`."""
 
@@ -130,6 +133,23 @@ def get_task_key(task_id: bytes) -> str:
 
 def get_result_part_key(digest: bytes) -> str:
     return f"secagg/task-parts/{digest.hex()}"
+
+
+def limit_exclusions(
+    exclusions: dict[TaskExclusion, bytes],
+) -> tuple[dict[TaskExclusion, bytes], dict[TaskExclusion, int]]:
+    """Return those that fit into a record, and the counts of the others. Rare reasons go first."""
+    listed: dict[TaskExclusion, bytes] = {}
+    unlisted_counts = {}
+    remaining_count = _MAX_LISTED_SITE_COUNT
+    for reason, data in sorted(exclusions.items(), key=lambda item: len(item[1])):
+        site_count = len(data) // 4
+        listed_count = min(site_count, remaining_count // (len(exclusions) - len(listed)))
+        listed[reason] = data[: 4 * listed_count]
+        remaining_count -= listed_count
+        if listed_count < site_count:
+            unlisted_counts[reason] = site_count - listed_count
+    return listed, unlisted_counts
 
 
 def decode_layout(encoded_layout: bytes) -> Layout:
