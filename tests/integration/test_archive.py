@@ -7,7 +7,7 @@ import sys
 
 import numpy as np
 import pytest
-from safetensors.numpy import load_file
+from safetensors.numpy import load_file, save_file
 
 from secagg.administration.directories import find_client_directory
 from secagg.administration.queries.watermark import accept_lost_versions
@@ -20,7 +20,8 @@ from secagg.simulation.nodes.local_cluster import LocalCluster
 from secagg.storage.archive.groups import list_released_blobs, map_blob_versions
 from secagg.storage.blobs import BlobStore
 from secagg.transport.errors import RequestError
-from tests.integration import base_case, test_jobs
+from tests.integration import test_jobs
+from tests.integration.archive_trainer import train
 from tests.integration.base_case import ALL_SITES, MEAN_OF_ALL, assert_version
 from tests.integration.deployment import REPOSITORY_PATH
 from tests.integration.test_corrupt_state import wait_for_whole_ledgers
@@ -36,15 +37,13 @@ MODEL = {"weight": np.zeros(2, np.float32), "noise": np.zeros(4, np.float32)}
 FAST_SCRUB = ("--scrub-days", 2 / 86_400)
 
 
-def train(model, context):
-    """Equal deltas would have one digest, and a node's cache could then replace a lost object."""
-    if "noise" in model:
-        model["noise"] += np.random.default_rng(context.version).uniform(-1, 1, 4)
-    return base_case.train(model, context)
+BY_JOB = pytest.mark.parametrize("job", [DEFAULT_JOB, test_jobs.JOB])
+"""Beside the other job, the default one stays paused at version 0."""
 
 
 class ArchivedDeployment:
-    def __init__(self, deployment, servers):
+    def __init__(self, deployment, servers, job):
+        self.job = job
         self.deployment = deployment
         self.servers = servers
         self.path = deployment.path
@@ -53,6 +52,11 @@ class ArchivedDeployment:
             name: node for name, node in self.cluster.nodes.items() if node.config.is_replica
         }
         self.configure_nodes()
+        if job != DEFAULT_JOB:
+            save_file(MODEL, path := self.path / "initial.safetensors")
+            settings = ("--set=round_seconds=120", "--set=back_to_back=true", "--set=paused=true")
+            options = ("--model", path, "--accept-disclosure", "--timeout", 90, *settings)
+            run_command("job", "create", self.path, job, *options)
 
     def configure_nodes(self, names=None, servers=None, **changes):
         destinations = [item.describe_destination(**changes) for item in servers or self.servers]
@@ -60,6 +64,13 @@ class ArchivedDeployment:
             write_archive_config(self.nodes[name].path, destinations)
 
     def train_until(self, version):
+        if self.job != DEFAULT_JOB:
+            for site_id in set(ALL_SITES) - self.deployment.processes.keys():
+                trainer = f"--job={self.job}={train.__module__}:train"
+                self.deployment.start_site_process(site_id, trainer)
+            test_jobs.resume_job(self.deployment, self.job, version)
+            test_jobs.wait_for_version(self.deployment, self.job, version)
+            return
         self.deployment.change_settings(max_versions=version)
         self.deployment.start_training(train)
         self.deployment.wait_for_version(version)
@@ -70,19 +81,21 @@ class ArchivedDeployment:
     def start_archive(self, *arguments):
         self.run_archive_command("start", "--keep-days", 0, *arguments)
 
-    def list_manifests(self, job=DEFAULT_JOB):
-        items = self.deployment.call_client(lambda client: client.select_job(job).list_manifests())
+    def list_manifests(self, job=None):
+        items = self.deployment.call_client(
+            lambda client: client.select_job(job or self.job).list_manifests()
+        )
         return [item.manifest for item in items]
 
-    def get_storage(self, name, job=DEFAULT_JOB):
+    def get_storage(self, name, job=None):
         """Return None while the replica does not answer."""
         endpoint = self.nodes[name].config.address.endpoint
         with contextlib.suppress(SecaggError):
             return self.deployment.call_client(
-                lambda client: client.select_job(job).get_storage_status(endpoint)
+                lambda client: client.select_job(job or self.job).get_storage_status(endpoint)
             )
 
-    def wait_for_storage(self, name, predicate, description, job=DEFAULT_JOB):
+    def wait_for_storage(self, name, predicate, description, job=None):
         return wait_until(
             lambda: (status := self.get_storage(name, job)) and predicate(status) and status,
             f"{name} {description}",
@@ -97,7 +110,7 @@ class ArchivedDeployment:
             f"reports {code}: {text}",
         )
 
-    def wait_for_groups(self, expected_ranges, names=None, job=DEFAULT_JOB):
+    def wait_for_groups(self, expected_ranges, names=None, job=None):
         def is_complete(status):
             archive, repair = status.repair.archive, status.repair
             problems = [item for item in status.problems if item.code != "disk_filling"]
@@ -107,12 +120,12 @@ class ArchivedDeployment:
         for name in names or self.nodes:
             self.wait_for_storage(name, is_complete, f"has the groups {expected_ranges}", job)
 
-    def list_local_blobs(self, name, manifests, job=DEFAULT_JOB):
-        store = BlobStore(self.nodes[name].get_job_directory(job) / "blobs")
+    def list_local_blobs(self, name, manifests, job=None):
+        store = BlobStore(self.nodes[name].get_job_directory(job or self.job) / "blobs")
         blobs = (blob for manifest in manifests for blob in list_released_blobs(manifest))
         return {blob for blob in blobs if store.has_blob(blob)}
 
-    def wait_until_moved(self, group_count=1, names=None, job=DEFAULT_JOB):
+    def wait_until_moved(self, group_count=1, names=None, job=None):
         """Return the archived manifests, once the replicas have deleted their files."""
         manifests = self.list_manifests(job)[: group_count * GROUP_SIZE]
         self.wait_for_groups(((0, group_count),), names, job)
@@ -132,13 +145,17 @@ class ArchivedDeployment:
 
     def delete_caches(self):
         for node in self.nodes.values():
-            shutil.rmtree(node.data_directory / "archive-cache", ignore_errors=True)
+            shutil.rmtree(node.get_job_directory(self.job) / "archive-cache", ignore_errors=True)
 
     def assert_readable(self, *options):
         """Check every digest and certificate, and one old model against the trainers' mean."""
         self.delete_caches()
-        weight = self.deployment.read_model(9)["weight"]
-        np.testing.assert_allclose(weight, 9 * np.array(MEAN_OF_ALL), atol=1e-3)
+        path = self.path / "model.safetensors"
+        self.deployment.call_client(
+            lambda client: client.select_job(self.job).download_model(path, 9)
+        )
+        np.testing.assert_allclose(load_file(path)["weight"], 9 * np.array(MEAN_OF_ALL), atol=1e-3)
+        options += ("--job", self.job)
         report = read_json_output("model", "verify", self.path, "--timeout", 90, *options)
         assert report["model_count"] == report["head_version"] + 1
 
@@ -179,12 +196,12 @@ def create_archive(create_deployment, tmp_path_factory, tmp_path):
     ):
         archives = []
 
-        def create(head_version=HEAD_VERSION, has_aggregator=False, **options):
+        def create(head_version=HEAD_VERSION, has_aggregator=False, job=DEFAULT_JOB, **options):
             if has_aggregator:
                 deployment = stack.enter_context(create_deployment_with_aggregator(tmp_path))
             else:
                 deployment = create_deployment(model=MODEL, **options)
-            archives.append(ArchivedDeployment(deployment, [east, west]))
+            archives.append(ArchivedDeployment(deployment, [east, west], job))
             archives[-1].train_until(head_version)
             return archives[-1]
 
@@ -300,8 +317,9 @@ def test_kill_at_each_step_loses_nothing(create_archive, monkeypatch, steps):
     archive.assert_readable()
 
 
-def test_scrub_repairs_buckets_and_copy_files_replaces_a_lost_object(create_archive, tmp_path):
-    archive = create_archive()
+@BY_JOB
+def test_scrub_repairs_buckets_and_copy_files_replaces_a_lost_object(create_archive, tmp_path, job):
+    archive = create_archive(job=job)
     east, west = archive.servers
     [(name, node)] = archive.nodes.items()
     archive.start_archive()
@@ -348,6 +366,23 @@ def test_scrub_repairs_buckets_and_copy_files_replaces_a_lost_object(create_arch
             "has filled the new bucket",
         )
         assert archive.has_objects(manifests, [north])
+
+
+def test_groups_of_a_stopped_replica_are_scrubbed_and_a_minority_cannot_report(create_archive):
+    archive = create_archive(replica_count=3, job=test_jobs.JOB)
+    first, second, _ = archive.nodes
+    archive.start_archive(*FAST_SCRUB)
+    manifests = archive.wait_until_moved()
+    archive.cluster.stop_nodes(first)  # It scrubs group 0.
+
+    archive.servers[0].corrupt_blob(manifests[5].delta)
+
+    wait_until(lambda: archive.has_objects(manifests[5:6]), "another replica has repaired it")
+    assert f"{first} has not reported every job" in archive.run_archive_command("status")
+    archive.cluster.stop_nodes(second)
+    for options in ((), ("--json",)):
+        output = read_error_output("archive", "status", archive.path, *options)
+        assert "no majority of the replicas has reported the archive of job(s) default" in output
 
 
 def test_rounds_continue_while_the_buckets_hang_or_are_down(create_archive, tmp_path):
@@ -401,8 +436,9 @@ def test_rounds_continue_while_the_buckets_hang_or_are_down(create_archive, tmp_
     np.testing.assert_allclose(weight, 10 * np.array(MEAN_OF_ALL), atol=1e-3)
 
 
-def test_restore_checks_the_buckets_or_does_without_them(create_archive, tmp_path):
-    archive = create_archive()
+@BY_JOB
+def test_restore_checks_the_buckets_or_does_without_them(create_archive, tmp_path, job):
+    archive = create_archive(job=job)
     east, west = archive.servers
     [(name, node)] = archive.nodes.items()
     archive.start_archive()

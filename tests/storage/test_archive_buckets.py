@@ -70,6 +70,9 @@ def store_blob(buckets, load_copy=load_data):
     [
         pytest.param([FIRST], "1 destination.s., expected at least 2", id="one_destination"),
         pytest.param([FIRST, FIRST | {"name": "b", "bucket": "b"}], "one endpoint", id="same_host"),
+        pytest.param(
+            [FIRST, SECOND, FIRST | {"name": "c"}], "same endpoint, bucket", id="same_url"
+        ),
         pytest.param([FIRST, SECOND | {"name": "first"}], "one name", id="same_name"),
         pytest.param([FIRST, SECOND | {"endpoint": "http://127.0.0.1"}], "allow_http", id="http"),
         pytest.param([FIRST, SECOND | {"endpoint": ""}], r"\[1\].endpoint", id="no_endpoint"),
@@ -146,6 +149,15 @@ def test_single_remaining_destination_is_only_readable(tmp_path, servers):
         asyncio.run(loader.load_buckets())
 
 
+def test_further_bucket_may_share_an_endpoint(tmp_path):
+    sibling = FIRST | {"name": "third", "bucket": "other"}
+
+    path = write_archive_config(tmp_path, [FIRST, SECOND, sibling])
+    assert len(read_archive_config(path).destinations) == 3
+    path = write_archive_config(tmp_path, [FIRST, sibling])
+    assert len(read_archive_config(path, is_read_only=True).destinations) == 2
+
+
 def test_federations_and_jobs_in_one_bucket_have_separate_objects(tmp_path, servers):
     store_blob(buckets := open_buckets(tmp_path, servers))
     other_buckets = open_buckets(tmp_path, servers, "other")
@@ -155,13 +167,15 @@ def test_federations_and_jobs_in_one_bucket_have_separate_objects(tmp_path, serv
     assert asyncio.run(other_buckets.destinations[0].list_sizes("job")) == {}
 
 
-@pytest.mark.parametrize("fault", ["corrupt", "truncated", "missing"])
+@pytest.mark.parametrize("fault", ["corrupt", "truncated", "missing", "first_block", "last_block"])
 def test_damaged_object_is_bypassed_and_repaired_from_the_other(tmp_path, servers, fault):
     store_blob(buckets := open_buckets(tmp_path, servers))
 
     def damage_object(server):
         if fault == "corrupt":
-            server.corrupt_blob(BLOB)
+            server.overwrite_blob(BLOB)
+        elif fault.endswith("block"):
+            server.corrupt_blob(BLOB, 100 if fault == "first_block" else -1)
         elif fault == "truncated":
             server.open_store().put(server.list_keys()[0], DATA[:-1])
         else:
@@ -193,6 +207,33 @@ def test_acknowledged_write_counts_only_after_its_read_back(tmp_path, servers, s
 
     with pytest.raises(BadObjectError, match="in destination second"):
         store_blob(buckets)
+
+
+def test_destination_that_cannot_be_repaired_blocks_no_other(tmp_path, servers):
+    write_archive_config(
+        tmp_path,
+        [servers[0].describe_destination(bucket="absent"), servers[1].describe_destination()],
+    )
+    node = SimpleNamespace(path=tmp_path, config=SimpleNamespace(federation_id="federation"))
+
+    with pytest.raises(DestinationError, match="first: the bucket does not exist"):
+        store_blob(asyncio.run(BucketLoader(node).load_buckets()))
+
+    assert servers[1].read_blob(BLOB) == DATA
+
+
+@pytest.mark.parametrize("offset", [0, 60, -1], ids=["header", "metadata", "data"])
+def test_small_object_with_a_damaged_metadata_file_is_repaired(tmp_path, servers, offset):
+    blob, buckets = create_blob_ref(7, DATA[:1000]), open_buckets(tmp_path, servers)
+
+    async def load_copy():
+        return DATA[:1000]
+
+    asyncio.run(buckets.store_blob("job", blob, load_copy))
+    servers[0].corrupt_blob(blob, offset)
+
+    assert asyncio.run(buckets.store_blob("job", blob, refuse_copy)).written_count == 1
+    assert servers[0].read_blob(blob) == DATA[:1000]
 
 
 def test_hung_destination_is_bypassed_and_is_no_evidence_of_a_loss(tmp_path, servers, monkeypatch):
@@ -236,6 +277,7 @@ def test_tls_destination_needs_a_trusted_certificate(tmp_path, servers):
         pair = (secure, servers[0])
         with pytest.raises(DestinationError, match="secure: its TLS certificate is not trusted"):
             store_blob(open_buckets(tmp_path, pair))
+        servers[0].delete_objects()
 
         assert store_blob(open_buckets(tmp_path, pair, ca_file=str(secure.certificate_path))) == 2
 
@@ -254,6 +296,8 @@ def test_environment_selects_neither_a_host_nor_a_credential(tmp_path, servers, 
         for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"):
             monkeypatch.setenv(name, "wrong")
         monkeypatch.setenv("AWS_SKIP_SIGNATURE", "true")
+        monkeypatch.setenv("AWS_CHECKSUM_ALGORITHM", "CRC32")
+        monkeypatch.setenv("AWS_SERVER_SIDE_ENCRYPTION", "sse-c")
 
         assert store_blob(open_buckets(tmp_path, servers)) == 2
 

@@ -1,5 +1,6 @@
 """MinIO as a real S3 server on a loopback port, and the `archive.json` that names such servers."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -17,6 +18,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from obstore.exceptions import GenericError
 
 from secagg.storage.archive.config import DestinationConfig
 from secagg.storage.archive.destination import _create_store, get_object_name
@@ -145,11 +147,25 @@ class S3Server:
         return sorted(item["path"] for item in items if item["path"].endswith(suffix))
 
     def read_blob(self, blob):
+        """Return None if the object is missing or unreadable."""
         keys = self.list_keys(f"/{get_object_name(blob)}")
-        return bytes(self.open_store().get(keys[0]).bytes()) if keys else None
+        with contextlib.suppress(GenericError):
+            return bytes(self.open_store().get(keys[0]).bytes()) if keys else None
+        return None
 
-    def corrupt_blob(self, blob):
-        """Flip one bit, so that only a read of the object finds the damage."""
+    def corrupt_blob(self, blob, offset=-1):
+        """Flip one bit on the server's disk, so that only a read of the object finds the damage.
+
+        The bytes of a small object are at the end of its metadata file.
+        """
+        [directory] = (self._directory / "data" / BUCKET).rglob(get_object_name(blob))
+        path = next(directory.glob("*/part.1"), directory / "xl.meta")
+        data = bytearray(path.read_bytes())
+        data[offset] ^= 1
+        path.write_bytes(data)
+
+    def overwrite_blob(self, blob):
+        """Store other bytes of the same size, which match the server's checksum."""
         data = self.read_blob(blob)
         [key] = self.list_keys(f"/{get_object_name(blob)}")
         self.open_store().put(key, data[:-1] + bytes([data[-1] ^ 1]))

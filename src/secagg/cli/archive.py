@@ -1,7 +1,7 @@
 """`secagg archive`."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
@@ -16,12 +16,7 @@ from secagg.cli.options import (
 )
 from secagg.cli.output import print_json, print_line, print_notes, print_table
 from secagg.cli.session import run_with_client
-from secagg.errors import ConfigurationError, UnavailableError
-
-if TYPE_CHECKING:
-    from secagg.administration.queries.client import ClusterClient
-    from secagg.protocol.archive import ArchiveStatus
-    from secagg.protocol.messages import Endpoint
+from secagg.errors import ConfigurationError
 
 app = create_group("Move the old versions of every job to S3-compatible buckets, and back.")
 
@@ -48,13 +43,15 @@ def _change_policy(
 
 @app.command("check")
 def check_config(directory: NodePath) -> None:
-    """Check a replica's archive.json, and that it can list every destination."""
+    """Check a replica's archive.json, and that it can list, write and read every destination."""
     import asyncio
 
     from secagg.administration.backups.archived_files import open_buckets
     from secagg.administration.directories import require_node_directory
 
     buckets = asyncio.run(open_buckets(require_node_directory(directory), "Correct that first"))
+    if errors := asyncio.run(buckets.map_access_errors(lambda item: item.check_round_trip())):
+        raise ConfigurationError(f"cannot use the archive: {'; '.join(sorted(errors.values()))}")
     print_line(f"The destinations {', '.join(item.name for item in buckets.destinations)} answer.")
 
 
@@ -90,42 +87,27 @@ def recall_archive(directory: OperatorPath, timeout: Timeout = DEFAULT_TIMEOUT_S
     print_line("Keep the buckets until `secagg archive status` lists no archived version.")
 
 
-async def _collect_statuses(
-    client: "ClusterClient",
-) -> dict[str, dict[str, "ArchiveStatus | None"]]:
-    """Return the reports by job and by replica. A replica that does not answer is omitted."""
-    from secagg.administration.queries.failover import request_all
-
-    statuses: dict[str, dict[str, ArchiveStatus | None]] = {}
-
-    async def ask_replica(endpoint: "Endpoint") -> None:
-        for job in (await client.get_storage_status(endpoint)).job_names:
-            storage = await client.select_job(job).get_storage_status(endpoint)
-            statuses.setdefault(job, {})[endpoint.name] = storage.repair.archive
-
-    await request_all(client.directory.config.endpoints, ask_replica, client.timeout_seconds)
-    if not statuses:
-        raise UnavailableError("no replica has reported its storage; see `secagg status`")
-    return statuses
-
-
 @app.command("status")
 def show_archive_status(
     directory: ClientPath, as_json: AsJson = False, timeout: Timeout = DEFAULT_TIMEOUT_SECONDS
 ) -> None:
     """Print the archived and the pending versions of each job, as each replica reports them."""
+    from secagg.administration.queries.archive_reports import collect_archive_reports
     from secagg.coordinator.archive.problems import list_archive_problems
     from secagg.protocol.archive import list_archived_versions
     from secagg.protocol.jobs import format_job_suffix
     from secagg.storage.history import format_versions
 
-    statuses = run_with_client(directory, timeout, _collect_statuses)
+    result = run_with_client(directory, timeout, collect_archive_reports)
+    statuses = result.statuses
     reports = [
         (job, name, status)
         for job, items in statuses.items()
         for name, status in sorted(items.items())
         if status is not None
     ]
+    if as_json or not reports:
+        result.require_every_job()
     if as_json:
         print_json(statuses)
     elif not reports:
@@ -158,3 +140,5 @@ def show_archive_status(
                 for problem in list_archive_problems(name, status)
             )
         )
+        result.require_every_job()
+        print_notes(result.describe_failures())

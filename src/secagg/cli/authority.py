@@ -22,7 +22,14 @@ from secagg.cli.options import (
     Timeout,
     create_group,
 )
-from secagg.cli.output import print_json, print_line, print_notes, print_table, quote_path
+from secagg.cli.output import (
+    defer_errors,
+    print_json,
+    print_line,
+    print_notes,
+    print_table,
+    quote_path,
+)
 from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
@@ -79,6 +86,7 @@ def commit_and_report(
         )
     )
     print_notes(decision.notes)
+    defer_errors(decision.job_failures)
     if is_offline:
         print_notes(
             [f"The cluster learns of this from `secagg authority sync {quote_path(directory)}`."]
@@ -100,6 +108,7 @@ def _synchronize(
         )
     )
     print_notes(result.notes)
+    defer_errors(result.job_failures)
     return result
 
 

@@ -33,9 +33,9 @@ from secagg.cli import (
 from secagg.cli.audit import show_audit_log
 from secagg.cli.backup import accept_loss, back_up_cluster, restore_cluster
 from secagg.cli.options import LogFormat, LogLevel, create_group
-from secagg.cli.output import print_error
+from secagg.cli.output import print_error, take_deferred_errors
 from secagg.cli.site_check import check_site
-from secagg.errors import SecaggError
+from secagg.errors import SecaggError, UnavailableError
 from secagg.init_process import fork_if_init_process
 from secagg.logs import configure_logging
 from secagg.signal_exits import preserve_keyboard_interrupt
@@ -81,7 +81,12 @@ def _print_version(is_requested: bool) -> None:
         raise typer.Exit
 
 
-@app.callback()
+def _raise_deferred_errors(*arguments: object, **options: object) -> None:
+    if messages := take_deferred_errors():
+        raise UnavailableError(f"the other steps are complete, but {'; '.join(messages)}")
+
+
+@app.callback(result_callback=_raise_deferred_errors)
 def apply_global_options(
     context: typer.Context,
     log_format: LogFormat = None,
@@ -94,6 +99,7 @@ def apply_global_options(
     ] = False,
 ) -> None:
     context.with_resource(preserve_keyboard_interrupt())
+    context.call_on_close(take_deferred_errors)
     configure_logging(log_format=log_format, log_level=log_level)
     if context.invoked_subcommand != "site":
         # Only users' trainers gain from BLAS. Its idle threads would spin on every core.

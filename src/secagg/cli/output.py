@@ -15,6 +15,7 @@ from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.logs import escape_control_characters
 
 logger = logging.getLogger(__name__)
+_deferred_errors: list[str] = []
 
 
 def _escape_lines(text: str) -> str:
@@ -28,6 +29,17 @@ def print_line(text: str = "") -> None:
 def print_notes(notes: Iterable[str]) -> None:
     for note in notes:
         print_line(f"Note: {note}")
+
+
+def defer_errors(messages: Iterable[str]) -> None:
+    """Let the command finish its other steps, and then fail with `messages`."""
+    _deferred_errors.extend(messages)
+
+
+def take_deferred_errors() -> list[str]:
+    messages = list(dict.fromkeys(_deferred_errors))
+    _deferred_errors.clear()
+    return messages
 
 
 def print_error(message: str) -> None:

@@ -74,11 +74,11 @@ class ArchiveStatus(Document, frozen=True, kw_only=True):
     transfer_error: str | None = None
     """Why the oldest group that has failed did not move."""
     damaged_versions: tuple[int, ...] = ()
-    """Those with an object that is missing or corrupt in a destination, and was not repaired."""
+    """Those with an object that a destination does not return intact, and was not repaired."""
     lost_versions: tuple[int, ...] = ()
     """Those of them with a file that no destination and no reachable replica has."""
     complete_destinations: tuple[str, ...] = ()
-    """The names of the destinations that have every object, as far as this replica has checked."""
+    """The names of the destinations from which this replica has read every object intact."""
     repaired_object_count: int = 0
     """Since the start of this replica's core."""
 

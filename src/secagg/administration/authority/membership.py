@@ -51,6 +51,8 @@ class Decision:
     """False for node certificates alone, which must exist before a cluster can run."""
     keyless_names: Sequence[tuple[Role, str]] = ()
     """The holders that were to be revoked, but of which the authority has no unrevoked key."""
+    job_failures: Sequence[str] = ()
+    """Why a further job has not got the policy that follows from this decision."""
 
 
 def _list_organizations(entries: Iterable[RosterEntry]) -> list[str]:

@@ -293,11 +293,12 @@ async def synchronize_jobs(
     state: AuthorityState,
     load_authority: Callable[[], Authority],
     notes: list[str],
-) -> AuthorityState:
+) -> tuple[AuthorityState, list[str]]:
     """Install the policy that follows from the recorded roster for each further job.
 
-    A failure becomes a note, because it must not keep the policies from the remaining jobs.
+    Also return the failures, because one must not keep the policies from the remaining jobs.
     """
+    failures = []
     for job in (name for name in job_names if name != DEFAULT_JOB):
         job_client = client.select_job(job)
         try:
@@ -318,8 +319,8 @@ async def synchronize_jobs(
                 notes.append(f"Job {job}: Training waits, because {shortfall}.")
             await _install_policy(job_client, path, state, status)
         except SecaggError as error:
-            notes.append(f"Job {job} keeps its policy until `secagg authority sync`: {error}.")
-    return state
+            failures.append(f"job {job} keeps its policy until `secagg authority sync`: {error}")
+    return state, failures
 
 
 def _is_policy_outdated(state: AuthorityState) -> bool:

@@ -64,6 +64,7 @@ class Synchronization:
     previous_status: ClusterStatus
     deferred_names: list[str]
     """The replicas whose revocation was not sent."""
+    job_failures: list[str]
 
 
 def is_synchronized(state: AuthorityState, status: ClusterStatus) -> bool:
@@ -142,12 +143,14 @@ async def commit_decision(
             deferred_names = await list_deferred_replicas(client, status, state, checked_names)
             await _send_documents(client, status, _omit_revocations(state, deferred_names))
             state = _record_sent_revocations(directory, state, deferred_names)
-            state = await synchronize_jobs(
+            state, job_failures = await synchronize_jobs(
                 client, authority.path, status.job_names, state, lambda: authority, notes
             )
         if deferred_names:
             notes.append(f"The cluster still lacks {describe_deferral(deferred_names)}.")
-        return dataclasses.replace(decision, state=state, notes=[*notes, *decision.notes])
+        return dataclasses.replace(
+            decision, state=state, notes=[*notes, *decision.notes], job_failures=job_failures
+        )
 
 
 async def synchronize_cluster(
@@ -165,10 +168,10 @@ async def synchronize_cluster(
             names = [] if allow_stall else await list_deferred_replicas(client, status, state)
             await _send_documents(client, status, _omit_revocations(state, names))
             state = _record_sent_revocations(directory, state, names)
-            state = await synchronize_jobs(
+            state, job_failures = await synchronize_jobs(
                 client, path, status.job_names, state, load_authority, notes
             )
-        return Synchronization(state, notes, status, names)
+        return Synchronization(state, notes, status, names, job_failures)
 
 
 def _record_sent_revocations(

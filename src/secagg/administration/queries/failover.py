@@ -46,13 +46,23 @@ async def request_all(
     endpoints: Sequence[Endpoint],
     send: Callable[[Endpoint], Coroutine[Any, Any, None]],
     timeout_seconds: float,
-) -> None:
-    """Run `send` for every endpoint for at most `timeout_seconds`, and ignore its failures."""
-    if tasks := [asyncio.create_task(send(endpoint)) for endpoint in endpoints]:
+) -> dict[str, str]:
+    """Run `send` for every endpoint for at most `timeout_seconds`.
+
+    Return the cause of each failure by endpoint name, so that no partial result looks complete.
+    """
+    tasks = {endpoint.name: asyncio.create_task(send(endpoint)) for endpoint in endpoints}
+    if tasks:
         try:
-            await asyncio.wait(tasks, timeout=timeout_seconds)
+            await asyncio.wait(tasks.values(), timeout=timeout_seconds)
         finally:
-            await _cancel_tasks(tasks)
+            await _cancel_tasks(tasks.values())
+    timeout_cause = f"no complete answer within timeout_seconds={timeout_seconds:g}"
+    return {
+        name: timeout_cause if task.cancelled() else str(task.exception())
+        for name, task in tasks.items()
+        if task.cancelled() or task.exception()
+    }
 
 
 async def request_first(

@@ -3,11 +3,16 @@
 import contextlib
 from typing import NoReturn
 
+from aiohttp import web
+
 from secagg.concurrency import get_monotonic_time, repeat_forever
 from secagg.coordinator.archive.keeper import GroupKeeper
 from secagg.coordinator.archive.mover import GroupMover
+from secagg.coordinator.archive.read_log import ReadLog
 from secagg.coordinator.archive.reader import ArchiveReader
+from secagg.coordinator.archive.scrub_schedule import ScrubReport, get_age_seconds
 from secagg.coordinator.archive.transfers import ArchiveAccess, get_check_interval
+from secagg.coordinator.http import create_response
 from secagg.coordinator.leader.state_store import StateRecord
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.coordinator.services import NodeServices
@@ -44,6 +49,7 @@ class Archiver:
         self._access = access
         self._ledger = ledger
         self._reader = ArchiveReader(services)
+        self._log = ReadLog(services.job_directory / "archive-scrub.bin")
         self._scope: tuple[ArchivePolicy, bytes] | None = None
         """The policy and the recovery nonce for which `_mover` and `_keeper` were created."""
         self._buckets: Buckets | None = None
@@ -82,8 +88,14 @@ class Archiver:
             self._pending_since = None
             await follower.changed.wait()
         buckets = await self._access.probe_buckets(policy)
-        mover, keeper = self._get_workers(policy, state.recovery_nonce, buckets)
-        keeper.set_groups(set(list_groups(state.archived_groups)))
+        configured, groups = (
+            self._access.get_configured_buckets(),
+            list_groups(state.archived_groups),
+        )
+        if self._log.recovery_nonce != state.recovery_nonce:
+            await self._log.load_file(state.recovery_nonce, groups)
+        mover, keeper = self._get_workers(policy, state.recovery_nonce, configured)
+        keeper.set_groups(set(groups))
         await mover.update_pending_groups(state)
         if not mover.pending_groups:
             self._pending_since = None
@@ -91,14 +103,15 @@ class Archiver:
             self._pending_since = get_monotonic_time()
         if buckets and keeper.has_local_groups and await self._wait_for_stored_entry(state):
             await keeper.delete_local_groups(buckets, mover.confirmed_at)
-        await mover.move_next_group(buckets)
+        if (group := await mover.move_next_group(buckets)) is not None and buckets:
+            self._log.record_read(group, buckets.urls)
         await mover.send_vote(state, buckets)
         await self._handle_requests(state, policy, mover, keeper)
-        if buckets:
-            try:
-                await keeper.check_buckets(buckets)
-            except DestinationError:
-                self._access.request_probe()
+        reachable = self._access.get_reachable_buckets()
+        if reachable and configured and reachable.config == configured.config:
+            with contextlib.suppress(DestinationError):  # The next pass omits that destination.
+                await keeper.check_buckets(reachable)
+        await self._log.store_file()
 
     def _get_workers(
         self, policy: ArchivePolicy, recovery_nonce: bytes, buckets: Buckets | None
@@ -107,9 +120,13 @@ class Archiver:
         if is_changed or self._mover is None or self._keeper is None:
             self._repaired_count += self._keeper.repaired_count if self._keeper else 0
             self._scope = (policy, recovery_nonce)
-            self._buckets = buckets
+            self._buckets = buckets or self._buckets
+            if buckets:
+                self._log.retain_urls(buckets.urls)
             self._mover = GroupMover(self._services, self._access, self._reader, policy)
-            self._keeper = GroupKeeper(self._services, self._access, self._reader, policy)
+            self._keeper = GroupKeeper(
+                self._services, self._access, self._reader, policy, self._log
+            )
         return self._mover, self._keeper
 
     async def _wait_for_stored_entry(self, state: ClusterState) -> bool:
@@ -137,7 +154,7 @@ class Archiver:
             manifest = self._requested_versions.pop(version)
             attempted_at = self._recall_attempted_at.get(version)
             if is_version_archived(state.archived_groups, version):
-                keeper.request_check(manifest)
+                keeper.request_check(manifest, self._buckets.urls if self._buckets else ())
             elif attempted_at is None or get_monotonic_time() > attempted_at + min(
                 60.0, get_check_interval(policy)
             ):
@@ -145,6 +162,14 @@ class Archiver:
                 with contextlib.suppress(UnavailableError):  # The repair reports the version.
                     async with self._access.transfer_lock:
                         await mover.recall_files([manifest])
+
+    async def send_scrub_report(self, request: web.Request) -> web.Response:
+        ages = {
+            url: {group: get_age_seconds(read_at) for group, read_at in times.items()}
+            for url, times in self._log.read_at.items()
+        }
+        damaged_files = self._keeper.list_damaged_files() if self._keeper else []
+        return create_response(ScrubReport(self._log.recovery_nonce, ages, damaged_files))
 
     def get_status(self) -> ArchiveStatus | None:
         state = self._services.follower.state
@@ -156,6 +181,12 @@ class Archiver:
         if mover is None or keeper is None or not (is_current and is_needed):
             return ArchiveStatus(policy=policy, archived_groups=state.archived_groups)
         errors = mover.failures.errors | keeper.deletion_failures.errors
+        reachable = self._access.get_reachable_buckets()
+        complete_names: tuple[str, ...] = ()
+        if reachable and self._buckets and reachable.config == self._buckets.config:
+            groups = list_groups(state.archived_groups)
+            complete_names = keeper.list_complete_destinations(reachable, groups)
+        listing_errors = tuple(sorted(map(str, keeper.listing_failures.errors.values())))
         now = get_monotonic_time()
         pending_seconds = now - (self._pending_since or now)
         return ArchiveStatus(
@@ -163,12 +194,10 @@ class Archiver:
             archived_groups=state.archived_groups,
             pending_version_count=GROUP_SIZE * len(mover.pending_groups),
             is_behind=pending_seconds > max(_MIN_BEHIND_SECONDS, get_check_interval(policy)),
-            access_errors=self._access.errors,
+            access_errors=self._access.errors or listing_errors,
             transfer_error=str(errors[min(errors)]) if errors else None,
             damaged_versions=keeper.list_damaged_versions(),
             lost_versions=keeper.list_lost_versions(),
-            complete_destinations=()
-            if self._access.errors
-            else keeper.list_complete_destinations(),
+            complete_destinations=complete_names,
             repaired_object_count=self._repaired_count + keeper.repaired_count,
         )

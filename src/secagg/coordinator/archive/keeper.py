@@ -1,21 +1,26 @@
 """The care of archived groups: the deletion of local copies, the scrub, and repairs of buckets.
 
-A listing of the buckets finds missing and truncated objects soon, at almost no cost. Only the scrub
-finds other damage. It costs egress, so the replicas divide the groups among themselves.
+A listing of the buckets finds missing, truncated and replaced objects soon, at almost no cost. Only
+a read finds other damage, so only a read makes a copy count (`read_log`, `scrub_schedule`).
 """
 
 import asyncio
-import contextlib
 import functools
 import itertools
 import logging
 import math
 import time
-
-import msgspec
+from collections.abc import Collection
 
 from secagg.concurrency import get_monotonic_time
+from secagg.coordinator.archive.read_log import ReadLog, Suspect
 from secagg.coordinator.archive.reader import ArchiveReader
+from secagg.coordinator.archive.scrub_schedule import (
+    PeerScrubs,
+    get_age_seconds,
+    get_rank,
+    select_due_group,
+)
 from secagg.coordinator.archive.transfers import (
     ArchiveAccess,
     Failures,
@@ -23,38 +28,28 @@ from secagg.coordinator.archive.transfers import (
     load_manifests,
 )
 from secagg.coordinator.services import NodeServices
-from secagg.errors import SecaggError
+from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.archive import DAY_SECONDS, GROUP_SIZE, ArchiveMode, ArchivePolicy
 from secagg.protocol.manifest import Manifest
-from secagg.protocol.wire import BlobRef, decode, encode
+from secagg.protocol.wire import BlobRef
 from secagg.storage.archive.buckets import Buckets, LostBlobError
-from secagg.storage.archive.destination import get_object_name
+from secagg.storage.archive.destination import DestinationError, ListedObject, get_object_name
 from secagg.storage.archive.groups import list_released_blobs, map_blob_versions
-from secagg.storage.files import CorruptFileError, read_state_file, write_state_file
 
 logger = logging.getLogger(__name__)
 
 _MAX_READ_BACK_AGE_SECONDS = 600.0
 """The read-back for a vote also permits the deletion, unless it began longer ago."""
 _BATCH_SIZE = GROUP_SIZE + 1
-"""The files that one pass verifies, so that a long repair does not hold up new groups."""
-
-
-class _ScrubProgress(msgspec.Struct):
-    """Stored, because a pass takes weeks, and a restart must not forget a finding."""
-
-    next_group: int = 0
-    scrubbed_at: float = 0.0
-    """In Unix seconds."""
-    unverified_blobs: list[tuple[BlobRef, int]] = []
-    """The scrub's files that are not yet known to be intact everywhere, with their versions."""
+"""The suspects that one pass verifies, so that a long repair does not hold up new groups."""
+_REPORT_INTERVAL_SECONDS = 60.0
 
 
 class GroupKeeper:
     """Keeps the archived groups of versions intact in the buckets, and deletes the local copies.
 
-    The `Archiver` creates one for each policy and configuration, so that a change of either checks
-    everything again.
+    The `Archiver` creates one for each policy and configuration, so that a change of either lists
+    the buckets again. The `ReadLog` outlives it.
     """
 
     def __init__(
@@ -63,143 +58,173 @@ class GroupKeeper:
         access: ArchiveAccess,
         reader: ArchiveReader,
         policy: ArchivePolicy,
+        log: ReadLog,
     ) -> None:
         self._services = services
         self._access = access
         self._reader = reader
         self._policy = policy
-        self._path = services.job_directory / "archive-scrub.bin"
-        self._progress: _ScrubProgress | None = None
-        self._stored_progress = b""
-        self._suspects: dict[BlobRef, int] = {}
-        """The files to verify in every destination, with their versions."""
+        self._log = log
+        self._peer_scrubs = PeerScrubs(services)
         self._failures: Failures[BlobRef] = Failures()
+        """Of the log's suspects."""
         self._local_groups: set[int] = set()
         """The archived groups of which this disk may still have files."""
         self.deletion_failures: Failures[int] = Failures()
+        self.listing_failures: Failures[str] = Failures()
         self._known_groups: set[int] = set()
-        self._listed_at = -math.inf
-        self._absent_blobs: dict[str, set[BlobRef]] = {}
-        """By destination: the files that the last listing lacked. Empty before the first one."""
+        self._listed_at: dict[str, float] = {}
+        """By URL, if the last listing has succeeded."""
         self.repaired_count = 0
 
+    def list_damaged_files(self) -> list[Suspect]:
+        return [item for blob, item in self._log.suspects.items() if blob in self._failures.errors]
+
     def list_damaged_versions(self) -> tuple[int, ...]:
-        return tuple(sorted({self._suspects[blob] for blob in self._failures.errors}))
+        return tuple(sorted({item.version for item in self.list_damaged_files()}))
 
     def list_lost_versions(self) -> tuple[int, ...]:
         errors = self._failures.errors
-        blobs = (blob for blob in errors if isinstance(errors[blob], LostBlobError))
-        return tuple(sorted({self._suspects[blob] for blob in blobs}))
+        items = (x for x in self.list_damaged_files() if isinstance(errors[x.blob], LostBlobError))
+        return tuple(sorted({item.version for item in items}))
 
-    def list_complete_destinations(self) -> tuple[str, ...]:
-        items = sorted(self._absent_blobs.items())
-        damaged_blobs = self._failures.errors
-        return tuple(name for name, blobs in items if not damaged_blobs and not blobs)
+    def list_complete_destinations(
+        self, buckets: Buckets, groups: Collection[int]
+    ) -> tuple[str, ...]:
+        """`groups` are the archived ones, which may be more than `set_groups` has got yet."""
+        listed = (item for item in buckets.destinations if item.url in self._listed_at)
+        return tuple(sorted(x.name for x in listed if self._log.is_complete(x.url, groups)))
 
-    def request_check(self, manifest: Manifest) -> None:
-        self._suspects |= map_blob_versions([manifest])
+    def request_check(self, manifest: Manifest, urls: Collection[str]) -> None:
+        for blob, version in map_blob_versions([manifest]).items():
+            self._log.set_suspect_urls(blob, version, self._log.get_suspect_urls(blob).union(urls))
 
     def set_groups(self, groups: set[int]) -> None:
         """`groups` are the archived ones. A recalled group needs no bucket any longer."""
         self._local_groups = (self._local_groups | (groups - self._known_groups)) & groups
+        suspect_groups = {item.version // GROUP_SIZE for item in self._log.suspects.values()}
+        self._log.discard_groups((self._known_groups | suspect_groups) - groups)
         self._known_groups = groups
-        for blob, version in list(self._suspects.items()):
-            if version // GROUP_SIZE not in groups:
-                self._discard_suspect(blob)
-
-    def _discard_suspect(self, blob: BlobRef) -> None:
-        self._suspects.pop(blob, None)
-        self._failures.discard(blob)
-        for blobs in self._absent_blobs.values():
-            blobs.discard(blob)
+        for blob in self._failures.errors.keys() - self._log.suspects.keys():
+            self._failures.discard(blob)
 
     async def check_buckets(self, buckets: Buckets) -> None:
-        progress = self._progress = self._progress or await self._load_progress()
-        if get_monotonic_time() >= self._listed_at + get_check_interval(self._policy):
-            await self._compare_listings(buckets)
-            self._listed_at = get_monotonic_time()
-        await self._select_scrubbed_group(progress)
-        due_blobs = filter(self._failures.is_due, self._suspects)
-        for blob in list(itertools.islice(due_blobs, _BATCH_SIZE)):
-            try:
-                async with self._access.transfer_lock:
-                    await self._verify_blob(buckets, blob)
-            except SecaggError as error:
-                self._access.request_probe()
-                if await self._access.probe_buckets(self._policy) is None:
-                    break  # An outage is no evidence of damage.
-                self._failures.record_failure(blob, error, self._policy)
-        await self._store_progress(progress)
+        """`buckets` has the destinations that answer. Raise `DestinationError` if one stops."""
+        interval_seconds = min(_REPORT_INTERVAL_SECONDS, get_check_interval(self._policy))
+        if get_monotonic_time() >= self._peer_scrubs.fetched_at + interval_seconds:
+            await self._fetch_peer_reports(buckets)
+        await self._compare_listings(buckets)
+        due_suspects = (
+            item
+            for item in self._log.suspects.values()
+            if self._failures.is_due(item.blob) and not item.urls.isdisjoint(buckets.urls)
+        )
+        for item in list(itertools.islice(due_suspects, _BATCH_SIZE)):
+            async with self._access.transfer_lock:
+                await self._verify_blob(buckets, item.blob, item.version)
+        if self._select_group(buckets) is not None:
+            await self._fetch_peer_reports(buckets)
+            if (group := self._select_group(buckets)) is not None:
+                await self._read_group(buckets, group)
 
-    async def _verify_blob(self, buckets: Buckets, blob: BlobRef) -> None:
+    async def _fetch_peer_reports(self, buckets: Buckets) -> None:
+        """A peer's finding becomes a suspect, so that it outlasts that peer."""
+        for item in await self._peer_scrubs.fetch_reports(self._log.recovery_nonce):
+            if item.version // GROUP_SIZE in self._known_groups:
+                urls = item.urls.intersection(x.url for x in buckets.config.destinations)
+                urls |= self._log.get_suspect_urls(item.blob)
+                self._log.set_suspect_urls(item.blob, item.version, urls)
+
+    def _select_group(self, buckets: Buckets) -> int | None:
+        """A group that this replica has yet to read from a destination comes before the scrub."""
+        config, log = self._services.config, self._log
+        names = sorted(replica.name for replica in config.replicas)
+        index = names.index(config.name)
+        unread_groups = [
+            group
+            for group in self._known_groups
+            if any(log.get_read_time(url, group) is None for url in buckets.urls)
+        ]
+        if unread_groups:
+            return min(unread_groups, key=lambda item: (get_rank(item, index, len(names)), item))
+
+        def get_age(url: str, group: int) -> float:
+            own_seconds = get_age_seconds(log.get_read_time(url, group))
+            return min(own_seconds, self._peer_scrubs.get_age_seconds(url, group))
+
+        ages = {
+            item: max(get_age(url, item) for url in buckets.urls) for item in self._known_groups
+        }
+        return select_due_group(ages, self._policy.scrub_days * DAY_SECONDS, index, len(names))
+
+    async def _read_group(self, buckets: Buckets, group: int) -> None:
+        blobs = map_blob_versions(await load_manifests(self._services, group))
+        for blob, version in blobs.items():
+            async with self._access.transfer_lock:
+                await self._verify_blob(buckets, blob, version)
+        self._log.record_read(group, buckets.urls)
+
+    async def _verify_blob(self, buckets: Buckets, blob: BlobRef, version: int) -> None:
+        """Repair what can be repaired, and record the rest. Raise only for an outage."""
         started_at = get_monotonic_time()
         load_copy = functools.partial(self._reader.load_blob, blob)
-        result = await buckets.store_blob(self._services.job, blob, load_copy)
+        result = await buckets.repair_blob(self._services.job, blob, load_copy)
         if result.written_count:
             logger.warning("repaired the archived object %s", get_object_name(blob))
         self.repaired_count += result.written_count
-        self._discard_suspect(blob)
+        urls = self._log.get_suspect_urls(blob).difference(buckets.urls).union(result.errors)
+        self._log.set_suspect_urls(blob, version, urls)
+        if result.errors:
+            await self._log.store_file()
+            self._access.request_probe()
+            await self._access.probe_buckets(self._policy)
+            reachable = self._access.get_reachable_buckets()
+            if reachable is None or not set(buckets.urls).issubset(reachable.urls):
+                raise DestinationError(str(result.get_error()))  # It is no evidence of damage.
+            self._failures.record_failure(blob, result.get_error(), self._policy)
+        else:
+            self._failures.discard(blob)
         await self._access.pace_transfer(result.transferred_bytes, started_at)
+
+    async def _list_due_destinations(self, buckets: Buckets) -> dict[str, dict[str, ListedObject]]:
+        """List all destinations if one is due, because the comparison loads every manifest."""
+        due_at = get_monotonic_time() - get_check_interval(self._policy)
+        self._listed_at = {
+            url: self._listed_at[url] for url in self._listed_at.keys() & buckets.urls
+        }
+        destinations = [x for x in buckets.destinations if self.listing_failures.is_due(x.url)]
+        if all(self._listed_at.get(item.url, -math.inf) > due_at for item in destinations):
+            return {}
+        listings = {}
+        for item in destinations:
+            try:
+                listings[item.url] = await item.list_objects(self._services.job)
+                self.listing_failures.discard(item.url)
+            except DestinationError as error:
+                self._listed_at.pop(item.url, None)
+                self.listing_failures.record_failure(item.url, error, self._policy)
+                self._access.request_probe()
+        return listings
 
     async def _compare_listings(self, buckets: Buckets) -> None:
         """Also find the local files that `copy-files` or a late transfer has left."""
-        groups = sorted(self._known_groups)
-        destinations, job = list(buckets.destinations), self._services.job
-        listings = {item.name: await item.list_sizes(job) for item in destinations}
-        absent_blobs: dict[str, set[BlobRef]] = {name: set() for name in listings}
-        for group in groups:
+        if not (listings := await self._list_due_destinations(buckets)):
+            return
+        for group in sorted(self._known_groups):
             manifests = await load_manifests(self._services, group)
-            for blob, version in map_blob_versions(manifests).items():
-                for name, sizes in listings.items():
-                    if sizes.get(get_object_name(blob)) != blob.size:
-                        self._suspects[blob] = version
-                        absent_blobs[name].add(blob)
+            for blob, url in itertools.product(map_blob_versions(manifests), listings):
+                read_at = self._log.get_read_time(url, group)
+                if read_at is None or url in self._log.get_suspect_urls(blob):
+                    continue
+                item = listings[url].get(get_object_name(blob))
+                if not item or item.size != blob.size or read_at < item.modified_at <= time.time():
+                    self._log.discard_read(url, group)
             if await asyncio.to_thread(self._list_local_blobs, manifests):
                 self._local_groups.add(group)
             else:
                 self._local_groups.discard(group)
                 self.deletion_failures.discard(group)
-        self._absent_blobs = absent_blobs
-
-    async def _select_scrubbed_group(self, progress: _ScrubProgress) -> None:
-        config = self._services.config
-        names = sorted(replica.name for replica in config.replicas)
-        own_index = names.index(config.name)
-        groups = sorted(group for group in self._known_groups if group % len(names) == own_index)
-        seconds = self._policy.scrub_days * DAY_SECONDS / max(1, len(groups))
-        is_busy = any(
-            blob in self._suspects and blob not in self._failures.errors
-            for blob, _ in progress.unverified_blobs
-        )
-        if not groups or is_busy or 0 <= time.time() - progress.scrubbed_at < seconds:
-            return
-        group = next((item for item in groups if item >= progress.next_group), groups[0])
-        blobs = map_blob_versions(await load_manifests(self._services, group))
-        self._suspects |= blobs
-        progress.unverified_blobs = list((dict(progress.unverified_blobs) | blobs).items())
-        progress.next_group = group + 1
-        progress.scrubbed_at = time.time()
-
-    async def _load_progress(self) -> _ScrubProgress:
-        """A recovery may have replaced the versions of which the file names blobs."""
-        progress = _ScrubProgress(scrubbed_at=time.time())
-        with contextlib.suppress(OSError, CorruptFileError, SecaggError):
-            progress = decode(await asyncio.to_thread(read_state_file, self._path), _ScrubProgress)
-        for blob, version in progress.unverified_blobs:
-            if version // GROUP_SIZE in self._known_groups:
-                manifest = await self._services.catalog.get_manifest(version)
-                if blob in manifest.blobs:
-                    self._suspects[blob] = version
-        return progress
-
-    async def _store_progress(self, progress: _ScrubProgress) -> None:
-        progress.unverified_blobs = [
-            item for item in progress.unverified_blobs if item[0] in self._suspects
-        ]
-        if (data := encode(progress)) != self._stored_progress:
-            with contextlib.suppress(OSError):  # The scrub must continue while the disk is full.
-                await asyncio.to_thread(write_state_file, self._path, data)
-                self._stored_progress = data
+        self._listed_at |= dict.fromkeys(listings, get_monotonic_time())
 
     def _list_local_blobs(self, manifests: list[Manifest]) -> list[BlobRef]:
         blobs = (blob for manifest in manifests for blob in list_released_blobs(manifest))
@@ -217,7 +242,8 @@ class GroupKeeper:
         """
         for group in filter(self.deletion_failures.is_due, sorted(self._local_groups)):
             age_seconds = get_monotonic_time() - read_back_at.pop(group, -math.inf)
-            needs_read_back = age_seconds > _MAX_READ_BACK_AGE_SECONDS
+            is_intact = all(self._log.is_complete(url, [group]) for url in buckets.urls)
+            needs_read_back = age_seconds > _MAX_READ_BACK_AGE_SECONDS or not is_intact
             try:
                 has_deleted = await self._delete_group(buckets, group, needs_read_back)
             except (SecaggError, OSError) as error:
@@ -235,9 +261,10 @@ class GroupKeeper:
         if not (blobs := await asyncio.to_thread(self._list_local_blobs, manifests)):
             return False
         if needs_read_back:
-            async with self._access.transfer_lock:
-                for blob in map_blob_versions(manifests):
-                    await self._verify_blob(buckets, blob)
+            await self._read_group(buckets, group)
+        for blob in map_blob_versions(manifests):
+            if error := self._failures.errors.get(blob):
+                raise UnavailableError(str(error))
         for blob in blobs:
             state = services.follower.state
             if state is None or state.archive_policy != self._policy:

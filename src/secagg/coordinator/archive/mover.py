@@ -74,8 +74,11 @@ class GroupMover:
                     return
             self._due_group_count += 1
 
-    async def move_next_group(self, buckets: Buckets | None) -> None:
-        """A group that fails blocks no later one. A recall can do without `buckets`."""
+    async def move_next_group(self, buckets: Buckets | None) -> int | None:
+        """Return the group, if it was read back from all of `buckets`.
+
+        A group that fails blocks no later one. A recall can do without `buckets`.
+        """
         candidates = (
             group
             for group in self.pending_groups
@@ -83,7 +86,7 @@ class GroupMover:
         )
         is_recall = self._policy.mode is ArchiveMode.RECALL
         if (group := next(candidates, None)) is None or not (is_recall or buckets):
-            return
+            return None
         try:
             async with self._access.transfer_lock:
                 started_at = get_monotonic_time()
@@ -98,9 +101,10 @@ class GroupMover:
             failure = UnavailableError(f"cannot move versions {versions}: {error}")
             self.failures.record_failure(group, failure, self._policy)
             self._access.request_probe()
-        else:
-            self.failures.discard(group)
-            self.confirmed_at[group] = started_at
+            return None
+        self.failures.discard(group)
+        self.confirmed_at[group] = started_at
+        return None if is_recall else group
 
     async def _check_deltas(self, manifests: list[Manifest]) -> None:
         """The buckets get only snapshots and deltas, so those must rebuild every other model."""

@@ -44,6 +44,7 @@ class ArchiveAccess:
         """One job transfers at a time, which bounds the memory and the traffic."""
         self._loader = loader
         self._buckets: Buckets | None = None
+        self._unreachable_urls: set[str] = set()
         self._probed_at = -math.inf
         self._probe_lock = asyncio.Lock()
 
@@ -59,10 +60,23 @@ class ArchiveAccess:
             seconds = _FAILED_PROBE_INTERVAL_SECONDS if self.errors else _PROBE_INTERVAL_SECONDS
             seconds = min(seconds, get_check_interval(policy))
             if buckets is not self._buckets or get_monotonic_time() >= self._probed_at + seconds:
-                self._set_errors(tuple(await buckets.list_access_errors()))
+                errors = await buckets.map_access_errors()
+                self._set_errors(tuple(sorted(errors.values())))
+                self._unreachable_urls = set(errors)
                 self._buckets = buckets
                 self._probed_at = get_monotonic_time()
             return None if self.errors else buckets
+
+    def get_configured_buckets(self) -> Buckets | None:
+        """Return None if the configuration was invalid at the last probe."""
+        return self._buckets
+
+    def get_reachable_buckets(self) -> Buckets | None:
+        """Return the destinations that answered the last probe, which suffice for a repair."""
+        if (buckets := self._buckets) is None:
+            return None
+        items = [item for item in buckets.destinations if item.url not in self._unreachable_urls]
+        return Buckets(buckets.config, items) if items else None
 
     def request_probe(self) -> None:
         self._probed_at = -math.inf

@@ -8,6 +8,7 @@ from aiohttp import web
 
 from secagg.concurrency import retry_until_available, run_until_first_returns
 from secagg.coordinator.archive.archiver import Archiver
+from secagg.coordinator.archive.scrub_schedule import SCRUB_REPORT_PATH
 from secagg.coordinator.archive.transfers import ArchiveAccess
 from secagg.coordinator.core.metrics import CoreMetrics
 from secagg.coordinator.core.pruning import BlobPruner
@@ -78,6 +79,9 @@ async def _prepare_replica(
     leadership = Leadership(services, store, ledger)
     routes = [
         *list_job_routes(lambda job: [web.get(REPAIR_STATUS_PATH, get_repairer(job).send_status)]),
+        *list_job_routes(
+            lambda job: [web.get(SCRUB_REPORT_PATH, get_archiver(job).send_scrub_report)]
+        ),
         web.get("/v1/records", RecordServer(ledger, len(services.config.replicas)).send_records),
         *list_ledger_routes(ledger),
         *leadership.list_routes(),

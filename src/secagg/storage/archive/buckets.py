@@ -2,11 +2,11 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field
 
 from secagg.configuration import NodeDirectory
-from secagg.errors import UnavailableError
+from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.wire import BlobRef, BytesLike
 from secagg.storage.archive.config import ArchiveConfig, get_config_path, read_archive_config
 from secagg.storage.archive.destination import BadObjectError, Destination, DestinationError
@@ -25,6 +25,12 @@ class LostBlobError(UnavailableError):
 class StoreResult:
     written_count: int
     transferred_bytes: int
+    errors: Mapping[str, SecaggError] = field(default_factory=dict)
+    """By URL: why a destination still has no intact copy."""
+
+    def get_error(self) -> SecaggError:
+        """Return one of `errors`, and an outage before any evidence of a loss."""
+        return min(self.errors.values(), key=lambda error: isinstance(error, LostBlobError))
 
 
 class Buckets:
@@ -34,15 +40,23 @@ class Buckets:
         """The one that answered the last read comes first."""
         self.urls = tuple(sorted(item.url for item in destinations))
 
-    async def list_access_errors(self) -> list[str]:
-        async def describe_error(destination: Destination) -> str | None:
-            try:
-                await destination.check_access()
-            except DestinationError as error:
-                return str(error)
-            return None
+    async def map_access_errors(
+        self, check: Callable[[Destination], Awaitable[None]] = lambda item: item.check_access()
+    ) -> dict[str, str]:
+        """Return, by URL, why a destination fails `check`."""
+        errors: dict[str, str] = {}
 
-        return sorted(filter(None, await asyncio.gather(*map(describe_error, self.destinations))))
+        async def check_destination(destination: Destination) -> None:
+            try:
+                await check(destination)
+            except UnavailableError as error:
+                errors[destination.url] = str(error)
+
+        await asyncio.gather(*map(check_destination, self.destinations))
+        return errors
+
+    async def list_access_errors(self) -> list[str]:
+        return sorted((await self.map_access_errors()).values())
 
     async def read_blob(
         self, job: str, blob: BlobRef, on_bad_object: Callable[[], None] = lambda: None
@@ -81,25 +95,62 @@ class Buckets:
     async def store_blob(
         self, job: str, blob: BlobRef, load_copy: Callable[[], Awaitable[BytesLike]]
     ) -> StoreResult:
-        """Return only after this call has read `blob` intact from every destination.
+        """Like `repair_blob`, but raise unless it has read `blob` intact from every destination."""
+        result = await self.repair_blob(job, blob, load_copy)
+        if result.errors:
+            raise result.get_error()
+        return result
 
-        A destination that lacks it gets the bytes of another one, or else the verified bytes that
-        `load_copy` returns.
+    async def repair_blob(
+        self, job: str, blob: BlobRef, load_copy: Callable[[], Awaitable[BytesLike]]
+    ) -> StoreResult:
+        """Read `blob` from every destination. The failure of one does not affect another.
+
+        A destination that answers, but does not return it, gets the bytes of another one, or else
+        the verified bytes that `load_copy` returns.
         """
         data: BytesLike | None = None
-        faults: dict[Destination, BadObjectError] = {}
+        faults: dict[Destination, UnavailableError] = {}
+        errors: dict[str, SecaggError] = {}
         for destination in list(self.destinations):
             try:
                 data = await destination.read_blob(job, blob)
-            except BadObjectError as error:
+            except (BadObjectError, DestinationError) as error:
                 faults[destination] = error
+        transferred_bytes = blob.size * (len(self.destinations) + len(faults))
+        if data is None:
+            try:
+                data = await load_copy()
+            except SecaggError as error:
+                errors = {
+                    item.url: error if isinstance(fault, BadObjectError) else fault
+                    for item, fault in faults.items()
+                }
+                return StoreResult(0, 0, errors)
         for destination, fault in faults.items():
-            data = await load_copy() if data is None else data
-            if fault.is_corrupt:
-                logger.warning("%s; replacing it", fault)
-            await destination.write_blob(job, blob, data, replaces_corrupt=fault.is_corrupt)
+            try:
+                await _replace_object(destination, job, blob, data, fault)
+            except UnavailableError as error:
+                errors[destination.url] = error
+        return StoreResult(len(faults) - len(errors), transferred_bytes, errors)
+
+
+async def _replace_object(
+    destination: Destination, job: str, blob: BlobRef, data: BytesLike, fault: UnavailableError
+) -> None:
+    """Return once `destination`, whose read has raised `fault`, has returned `data`."""
+    if not isinstance(fault, BadObjectError):
+        await destination.check_access()
+    elif fault.condition == "missing":
+        await destination.write_blob(job, blob, data)
+        try:
             await destination.read_blob(job, blob)
-        return StoreResult(len(faults), blob.size * (len(self.destinations) + len(faults)))
+            return
+        except BadObjectError as error:  # A damaged object may look absent only to a read.
+            fault = error
+    logger.warning("%s; replacing the object", fault)
+    await destination.write_blob(job, blob, data, replaces_corrupt=True)
+    await destination.read_blob(job, blob)
 
 
 class BucketLoader:

@@ -80,11 +80,18 @@ def read_archive_config(path: Path, *, is_read_only: bool = False) -> ArchiveCon
         raise ConfigurationError(
             f"{path.name} has {count} destination(s), expected at least {MIN_DESTINATION_COUNT}"
         )
+    if is_read_only:
+        return config
     if len({item.name for item in config.destinations}) < count:
         raise ConfigurationError(f"{path.name} has two destinations with one name")
-    if len({item.origin for item in config.destinations}) < count:
+    if len({item.origin for item in config.destinations}) < MIN_DESTINATION_COUNT:
         raise ConfigurationError(
-            f"{path.name} has two destinations with one endpoint, expected independent ones"
+            f"{path.name} has all destinations at one endpoint, expected at least "
+            f"{MIN_DESTINATION_COUNT} independent ones"
+        )
+    if len({item.url for item in config.destinations}) < count:
+        raise ConfigurationError(
+            f"{path.name} has two destinations with the same endpoint, bucket and prefix"
         )
     return config
 
