@@ -22,6 +22,7 @@ Each voter rebuilds every model of the group first. The compaction has usually d
 A group that fails this check stays on the disks, and causes `archive_behind`.
 
 Writes are create-only, with one exception: an object that a read has just shown to be corrupt is overwritten with verified bytes.
+[archive-read-log.md](archive-read-log.md) later replaced the scrub's schedule.
 
 ## obstore 0.12.1
 

@@ -7,11 +7,11 @@ from unittest import mock
 import pytest
 from typer.testing import CliRunner
 
-from secagg.administration.control import synchronization
+from secagg.administration.control import remaining_copies, synchronization
 from secagg.administration.control.jobs import synchronize_jobs
 from secagg.administration.queries.archive_reports import collect_archive_reports
 from secagg.cli.main import app
-from secagg.errors import UnavailableError
+from secagg.errors import ConfigurationError, UnavailableError
 from secagg.protocol.messages import Endpoint
 
 JOBS = ("default", "second", "third")
@@ -67,3 +67,15 @@ def test_authority_sync_tries_every_job_and_then_fails(tmp_path, monkeypatch):
 
     assert isinstance(result.exception, UnavailableError)
     assert all(f"job {job} keeps its policy" in str(result.exception) for job in JOBS[1:])
+
+
+def test_replace_refuses_if_no_replica_answers_for_a_further_job(monkeypatch):
+    async def check_job_copies(client, name, job_names):
+        job_names.update(JOBS)
+        return client.job != "third"
+
+    monkeypatch.setattr(remaining_copies, "_check_job_copies", check_job_copies)
+    client = SimpleNamespace(job="default", select_job=lambda job: SimpleNamespace(job=job))
+
+    with pytest.raises(ConfigurationError, match="job='third'"):
+        asyncio.run(remaining_copies.check_remaining_copies(client, "a"))

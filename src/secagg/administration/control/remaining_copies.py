@@ -30,7 +30,11 @@ async def check_remaining_copies(client: ClusterClient, name: str) -> bool:
     job_names: set[str] = set()
     has_answer = await _check_job_copies(client, name, job_names)
     for job in sorted(job_names - {client.job}):
-        await _check_job_copies(client.select_job(job), name, job_names)
+        if not await _check_job_copies(client.select_job(job), name, job_names):
+            raise ConfigurationError(
+                f"no replica has reported its versions of job={job!r}, and nothing was changed. "
+                f"Keep the disk of {name}, and see `secagg status`"
+            )
     return has_answer
 
 
