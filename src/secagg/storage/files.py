@@ -56,7 +56,8 @@ def create_directory(path: Path, mode: int = 0o700) -> None:
     Use it also for a cache that may create a parent of durable files: a later call skips the fsync.
     """
     if not path.is_dir():
-        create_directory(path.parent, mode)
+        if not path.parent.exists():
+            create_directory(path.parent, mode)
         path.mkdir(mode=mode, exist_ok=True)
         sync_directory(path.parent)
 
