@@ -16,6 +16,7 @@ from blake3 import blake3
 from secagg.errors import ProtocolError
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, BytesLike
+from secagg.site.models.disk_space import append_to_download
 from secagg.site.processes.shared_memory import create_sealed_file
 
 FROZEN_DIRECTORY_NAME = "frozen"
@@ -90,9 +91,7 @@ class DiskFrozenCache:
             return 0
 
     def append_download(self, blob: BlobRef, data: bytes) -> None:
-        self._directory.mkdir(exist_ok=True)
-        with self._get_path(blob).open("ab") as file:
-            file.write(data)
+        append_to_download(self._get_path(blob), blob.size, data)
 
     def delete_other_parts(self, kept_blob: BlobRef | None) -> None:
         for path in self._directory.glob("*.safetensors"):

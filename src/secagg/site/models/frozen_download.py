@@ -122,6 +122,8 @@ class FrozenDownloader:
         self._set_loading(not was_incomplete)
         get_offset = functools.partial(self._cache.get_downloaded_size, blob)
         append = functools.partial(self._cache.append_download, blob)
+        if was_incomplete:
+            append(b"")  # It raises without a request if the part does not fit.
         logged_at = -math.inf
         while (offset := get_offset()) < blob.size:
             if get_monotonic_time() > logged_at + _PROGRESS_LOG_SECONDS:

@@ -15,6 +15,7 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, compute_digest, verify_digest
+from secagg.site.models.disk_space import append_to_download
 from secagg.storage.files import create_directory
 
 
@@ -120,9 +121,7 @@ class DiskModelCache:
         return path.stat().st_size if path.exists() else 0
 
     def append_download(self, blob: BlobRef, data: bytes) -> None:
-        self._directory.mkdir(exist_ok=True)  # The owner may have deleted it to free space.
-        with self._get_download_path(blob).open("ab") as file:
-            file.write(data)
+        append_to_download(self._get_download_path(blob), blob.size, data)
 
     def delete_other_downloads(self, kept_blobs: Iterable[BlobRef]) -> None:
         kept_paths = set(map(self._get_download_path, kept_blobs))
@@ -161,7 +160,8 @@ class DiskModelCache:
             self._delete_files(kept_path=None)
             raise
         # A crash then leaves a prefix of the model, from which a download can continue.
-        self._get_download_path(manifest.model).write_bytes(model.data)
+        (path := self._get_download_path(manifest.model)).unlink(missing_ok=True)
+        append_to_download(path, manifest.model.size, model.data)
         self._hold_model(manifest, np.asarray(model.data.obj))
 
     def _get_held(self) -> _HeldModel:
