@@ -5,6 +5,7 @@ import contextlib
 import functools
 from collections import deque
 from concurrent.futures import Executor
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from secagg.concurrency import run_in_thread_to_completion
@@ -30,11 +31,41 @@ from secagg.storage.files import write_durably
 
 _RECENT_VERSION_COUNT = 4
 """Beyond this many deltas the whole model is smaller."""
-_PAGE_SIZE = 1000
+_MIN_PAGE_SIZE = 8
+_INITIAL_PAGE_SIZE = 64
+_MAX_PAGE_SIZE = 1000
 
 
 class ForkedChainError(ProtocolError):
     """The node's chain has another manifest for a version that this site has seen."""
+
+
+@dataclass
+class _ChainProgress:
+    """Linked manifests that include the highest version seen, once they have reached it."""
+
+    known_version: int
+    known_digest: bytes | None
+    next_version: int
+    last_digest: bytes | None = None
+    manifests: list[Manifest] = field(default_factory=list)
+    """Only the recent ones."""
+
+    def add_manifest(self, authority_key: bytes, encoded: bytes) -> None:
+        manifest, digest = decode(encoded, Manifest), compute_digest(encoded)
+        if self.last_digest is not None:
+            verify_link(self.next_version - 1, self.last_digest, manifest)
+        is_known = self.next_version == self.known_version and self.known_digest is not None
+        if manifest.version != self.next_version or (is_known and digest != self.known_digest):
+            raise ForkedChainError(
+                f"version {self.next_version} differs from the one that this site has seen; "
+                "the version chain is forked"
+            )
+        if self.manifests:
+            verify_model_size(authority_key, self.manifests[-1], manifest)
+        self.manifests = [*self.manifests[1 - _RECENT_VERSION_COUNT :], manifest]
+        self.last_digest = digest
+        self.next_version += 1
 
 
 class VersionTracker:
@@ -62,6 +93,9 @@ class VersionTracker:
         self._recent: tuple[bytes, list[Manifest]] = (b"", [])
         self._encoded_manifests: deque[bytes] = deque(maxlen=_RECENT_VERSION_COUNT)
         """The last ones that were read. The next version's chain begins with them."""
+        self._progress: _ChainProgress | None = None
+        """Of a check that was cancelled."""
+        self._page_size = _INITIAL_PAGE_SIZE
         self._version_lock, self._roster_lock = asyncio.Lock(), asyncio.Lock()
 
     async def _fetch_body(self, path: str, **params: int | str) -> bytes:
@@ -129,43 +163,57 @@ class VersionTracker:
             return self._recent[1]
 
     async def _fetch_chain(self, version: int, digest: bytes) -> list[Manifest]:
-        """Check every link from the highest version seen, or from a recent one for a new site."""
+        """Check every link from the highest version seen, or from a recent one for a new site.
+
+        Each new head cancels this, so a call continues the previous one. Those links have no
+        certificate yet: if they do not lead to `digest`, the check starts again.
+        """
         known = self._guard.state
+        if (progress := self._progress) is not None:
+            is_same_start = known.version_digest and progress.known_digest == known.version_digest
+            if is_same_start and progress.next_version <= version:
+                with contextlib.suppress(ProtocolError):
+                    return await self._extend_chain(progress, version, digest)
         next_version = max(0, version + 1 - _RECENT_VERSION_COUNT)
         if known.version_digest is not None:
             next_version = min(next_version, known.version)
-        manifests: list[Manifest] = []
-        last_digest = None
-        while next_version <= version:
-            limit = min(_PAGE_SIZE, version + 1 - next_version)
-            page = self._list_held_manifests(digest, version + 1 - next_version) or decode(
-                await self._fetch_body("/v1/versions", start=next_version, limit=limit), list[bytes]
-            )
-            if not page:
-                await asyncio.sleep(0.1)  # The node's store lags behind its leader.
-            for encoded in page[:limit]:
-                manifest = decode(encoded, Manifest)
-                if last_digest is not None:
-                    verify_link(next_version - 1, last_digest, manifest)
-                last_digest = compute_digest(encoded)
-                self._encoded_manifests.append(encoded)
-                is_known = next_version == known.version and known.version_digest is not None
-                if manifest.version != next_version or (
-                    is_known and last_digest != known.version_digest
-                ):
-                    raise ForkedChainError(
-                        f"version {next_version} differs from the one that this site has seen; "
-                        "the version chain is forked"
-                    )
-                if manifests:
-                    verify_model_size(self._config.authority_key, manifests[-1], manifest)
-                manifests = [*manifests[1 - _RECENT_VERSION_COUNT :], manifest]
-                next_version += 1
-        if last_digest != digest:
+        progress = _ChainProgress(known.version, known.version_digest, next_version)
+        return await self._extend_chain(progress, version, digest)
+
+    async def _extend_chain(
+        self, progress: _ChainProgress, version: int, digest: bytes
+    ) -> list[Manifest]:
+        self._progress = None
+        try:
+            while (count := version + 1 - progress.next_version) > 0:
+                page = self._list_held_manifests(digest, count) or await self._fetch_page(
+                    progress.next_version, count
+                )
+                if not page:
+                    await asyncio.sleep(0.1)  # The node's store lags behind its leader.
+                for encoded in page:
+                    progress.add_manifest(self._config.authority_key, encoded)
+                    self._encoded_manifests.append(encoded)
+        except asyncio.CancelledError:
+            self._progress = progress
+            raise
+        if progress.last_digest != digest:
             raise ProtocolError(
                 f"manifest of version {version} does not match digest {digest.hex()}"
             )
-        return manifests
+        return progress.manifests
+
+    async def _fetch_page(self, start: int, count: int) -> list[bytes]:
+        """The page size adapts, so that pages arrive between two cancellations on any link."""
+        limit = min(self._page_size, count)
+        try:
+            body = await self._fetch_body("/v1/versions", start=start, limit=limit)
+        except asyncio.CancelledError:
+            self._page_size = max(self._page_size // 4, _MIN_PAGE_SIZE)
+            raise
+        if limit == self._page_size:
+            self._page_size = min(2 * limit, _MAX_PAGE_SIZE)
+        return decode(body, list[bytes])[:limit]
 
     def _list_held_manifests(self, last_digest: bytes, count: int) -> list[bytes]:
         """Return the `count` manifests up to `last_digest`, or none unless all are in memory."""
