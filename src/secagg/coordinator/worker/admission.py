@@ -28,6 +28,8 @@ from secagg.transport.errors import ErrorCode, RequestError
 logger = logging.getLogger(__name__)
 
 MAX_CONNECTIONS_PER_CLIENT = 16
+CONNECTIONS_PER_FURTHER_JOB = 4
+"""For its model, its frozen part, its documents and its upload."""
 FIRST_REQUEST_TIMEOUT_SECONDS = 10.0
 MAX_REQUESTS_PER_SECOND = 200.0
 MAX_REQUEST_BURST = 2000.0
@@ -40,9 +42,19 @@ class ClientQuota:
     """A token bucket for requests and control messages, and the open connections."""
 
     transports: list[asyncio.Transport] = field(default_factory=list)
+    control_transport: asyncio.Transport | None = None
+    """That of the newest control session, without which all of a site's requests start again."""
     tokens: float = MAX_REQUEST_BURST
     refilled_at: float = field(default_factory=get_monotonic_time)
     query_allowed_at: float = float("-inf")
+
+    def add_transport(self, transport: asyncio.Transport, job_count: int) -> None:
+        """The oldest goes, because a site whose link failed cannot close its old connections."""
+        transports = [item for item in self.transports if not item.is_closing()]
+        max_count = MAX_CONNECTIONS_PER_CLIENT + CONNECTIONS_PER_FURTHER_JOB * (job_count - 1)
+        if len(transports) >= max_count:
+            transports.pop(1 if transports[0] is self.control_transport else 0).abort()
+        self.transports = [*transports, transport]
 
     def consume_token(self) -> None:
         now = get_monotonic_time()
@@ -111,9 +123,11 @@ class ClientConnection(web.RequestHandler):
         server: web.Server,
         quotas: dict[ClientIdentity, ClientQuota],
         site_connections: SiteConnections,
+        job_count: int,
     ) -> None:
         super().__init__(server, loop=asyncio.get_running_loop(), **HANDLER_OPTIONS)
         self._quotas, self._site_connections = quotas, site_connections
+        self._job_count = job_count
         self._request_timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -126,11 +140,7 @@ class ClientConnection(web.RequestHandler):
             self.force_close()
             return
         self.quota = self._quotas.setdefault(self.identity, ClientQuota())
-        transports = [item for item in self.quota.transports if not item.is_closing()]
-        # The oldest goes, because a site whose link failed cannot close its old connections.
-        if len(transports) >= MAX_CONNECTIONS_PER_CLIENT:
-            transports.pop(0).abort()
-        self.quota.transports = [*transports, self.accepted_transport]
+        self.quota.add_transport(self.accepted_transport, self._job_count)
         if self.identity.role == "site":
             self._site_connections.add_transport(self.accepted_transport)
         self._request_timer = asyncio.get_running_loop().call_later(
@@ -176,7 +186,8 @@ class Admission:
         self._task_session_count = 0
 
     def create_protocol(self, server: web.Server) -> ClientConnection:
-        return ClientConnection(server, self._quotas, self._site_connections)
+        job_count = len(federation.job_names) if (federation := self._links.federation) else 1
+        return ClientConnection(server, self._quotas, self._site_connections, job_count)
 
     def get_site_index(self, request: web.Request) -> int:
         view = self._links.view
@@ -239,6 +250,7 @@ class Admission:
                 stack.enter_context(self._site_connections.mark_busy(connection.accepted_transport))
                 if request.path == "/v1/session":
                     stack.enter_context(self._reserve_session())
+                    connection.quota.control_transport = connection.accepted_transport
                 return await handler(request)
 
         return admit_request
