@@ -14,8 +14,8 @@ from secagg.site.agent import SiteAgent
 from secagg.site.job_agent import SiteJob
 from secagg.site.options import SiteOptions
 from secagg.site.processes.allocator import configure_allocator
+from secagg.site.processes.first_imports import start_trainers
 from secagg.site.processes.function_client import SiteFunctions
-from secagg.site.processes.trainer_child import TrainerChild
 from secagg.site.processes.trainer_client import TrainerClient, TrainerProcess, get_call_timeout
 from secagg.site.processes.trainer_options import Role, TrainerCommand
 from secagg.site.rounds.round_log import RoundLog
@@ -84,14 +84,8 @@ def run_with_trainer_children(
     """Each trainer has its own session, so SIGINT and SIGTERM are passed on to it as SIGTERM."""
 
     async def run_site() -> None:
-        async with contextlib.AsyncExitStack() as stack:
-            trainers = {
-                command.job: await stack.enter_async_context(
-                    TrainerChild(directory, command).start()
-                )
-                for command in commands
-                if command.role is Role.TRAINER
-            }
+        trainer_commands = [command for command in commands if command.role is Role.TRAINER]
+        async with start_trainers(directory, trainer_commands) as trainers:
             await run_agent(directory, trainers, proxy, until_version, commands, options)
 
     disable_core_dumps()

@@ -10,12 +10,12 @@ import logging
 import os
 import signal
 from collections.abc import AsyncIterator, Coroutine
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import msgspec
 import psutil
 
-from secagg.concurrency import get_monotonic_time
+from secagg.concurrency import get_monotonic_time, run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError
 from secagg.protocol.messages import WithdrawalReason
@@ -40,6 +40,7 @@ from secagg.storage.files import delete_temporary_files
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
+_IMPORT_LOG_SECONDS = 15.0
 _STANDBY_MEMORY_FACTOR = 4
 """A standby starts only if the available memory holds this many imported processes."""
 
@@ -141,16 +142,33 @@ class TrainerChild:
         self._import_overdue_at = 0.0
         """From this monotonic time on, no round waits for the replacement."""
         self._replacement_count = 0
+        self._is_first_import_awaited = False
 
     @contextlib.asynccontextmanager
     async def start(self) -> AsyncIterator[TrainerProcess]:
         """Raise ConfigurationError if the trainer cannot be imported."""
+        async with self.start_in_background() as process:
+            await self.wait_for_first_import()
+            yield process
+
+    async def wait_for_first_import(self) -> None:
+        """Raise ConfigurationError if it fails. A cancellation leaves it running."""
+        if (task := self._replacement) is None:
+            return
+        self._is_first_import_awaited = True
+        try:
+            await asyncio.shield(task)
+        except TrainerError as error:
+            raise ConfigurationError(str(error)) from None
+        finally:
+            self._is_first_import_awaited = False
+
+    @contextlib.asynccontextmanager
+    async def start_in_background(self) -> AsyncIterator[TrainerProcess]:
+        """No round waits for the first import."""
         self._lifetime_descriptor, write_descriptor = os.pipe()
         try:
-            try:
-                self._process = await self._import_trainer(None)
-            except TrainerError as error:
-                raise ConfigurationError(str(error)) from None
+            self._replacement = self._start_task(self._import_first_process())
             yield TrainerProcess(self._exchange, self)
         except BaseException:
             if self._process is not None:
@@ -220,12 +238,35 @@ class TrainerChild:
     def _start_task(self, coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
         def release_task(task: asyncio.Task[ResultT]) -> None:
             self._tasks.discard(task)
-            if not task.cancelled() and (error := task.exception()):
+            error = None if task.cancelled() else task.exception()
+            if error and not self._is_first_import_awaited:
                 logger.error("cannot start a new process for the %s: %s", self._role, error)
 
         self._tasks.add(task := asyncio.create_task(coroutine))
         task.add_done_callback(release_task)
         return task
+
+    async def _import_first_process(self) -> None:
+        """No round's length is known yet, and the import may load data, so it has no timeout."""
+
+        async def log_delay() -> NoReturn:
+            seconds = _IMPORT_LOG_SECONDS
+            await asyncio.sleep(seconds)
+            while True:
+                logger.warning(
+                    "the import of %s has not returned after %.0f s, so the %s of the job %s waits",
+                    self._command.reference,
+                    seconds,
+                    self._role,
+                    self._command.job,
+                )
+                await asyncio.sleep(seconds)
+                seconds *= 2
+
+        try:
+            self._process = await run_until_first_returns(self._import_trainer(None), log_delay())
+        finally:
+            self._replacement = None
 
     async def _replace_process(self, process: _Process | None, timeout_seconds: float) -> None:
         try:
