@@ -160,8 +160,8 @@ class DiskModelCache:
             self._delete_files(kept_path=None)
             raise
         # A crash then leaves a prefix of the model, from which a download can continue.
-        (path := self._get_download_path(manifest.model)).unlink(missing_ok=True)
-        append_to_download(path, manifest.model.size, model.data)
+        self.append_download(manifest.model, b"")  # It raises if the model does not fit.
+        self._get_download_path(manifest.model).write_bytes(model.data)
         self._hold_model(manifest, np.asarray(model.data.obj))
 
     def _get_held(self) -> _HeldModel:
