@@ -241,6 +241,20 @@ def test_full_volume_discards_an_uncounted_state_and_permits_the_next_call(tmp_p
     assert (load_state(agent.begin_call()), agent.previous_call_failed) == (b"00000000", True)
 
 
+@pytest.mark.parametrize("expected", [b"backup", None])
+def test_pending_state_does_not_replace_what_the_owner_put_there(expected, tmp_path):
+    run_calls(tmp_path, 1)
+    agent = Agent(tmp_path)
+    save_state(agent.begin_call(), b"returned before the site was killed")
+    agent.store.record_outcome(has_succeeded=True)
+
+    (tmp_path / "trainer" / CUSTOM_STATE_NAME).unlink()
+    if expected:
+        save_state(TrainContext("site", 0, 0.0, tmp_path / "trainer"), expected)
+
+    assert Agent(tmp_path).read_state() == expected
+
+
 def test_snapshot_outlasts_a_commit(tmp_path):
     agent, snapshots = Agent(tmp_path), []
     for data in (b"1", b"2"):

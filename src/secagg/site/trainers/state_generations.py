@@ -67,7 +67,7 @@ def _measure_size(directory: Path) -> int:
     return sum(path.stat().st_size for path in list_state_files(directory))
 
 
-def _identify_state(directory: Path) -> dict[str, tuple[bytes, int]]:
+def identify_state(directory: Path) -> dict[str, tuple[bytes, int]]:
     """Return the stored digest and the size of each state file."""
     identities = {}
     for path in list_state_files(directory):
@@ -127,14 +127,14 @@ class StateGenerations:
         return sorted(generations, key=lambda generation: generation.number)
 
     def is_current(self, generation: Generation) -> bool:
-        return _identify_state(generation.path) == _identify_state(self.trainer_directory)
+        return identify_state(generation.path) == identify_state(self.trainer_directory)
 
     def move_files_in(self, paths: Sequence[Path], base_version: int | None) -> Generation | None:
         """Make `paths` current. Return the generation that holds the replaced state, if any.
 
         `paths` are all state files of one directory. A second call completes one that failed.
         """
-        current, new = _identify_state(self.trainer_directory), _identify_state(paths[0].parent)
+        current, new = identify_state(self.trainer_directory), identify_state(paths[0].parent)
         is_changed = not new.items() <= current.items()
         with self._stage_files(paths, is_copy=False) as staged_paths:
             replaced = self._record_generation(base_version, new.keys()) if is_changed else None

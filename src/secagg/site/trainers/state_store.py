@@ -5,7 +5,8 @@ pending directory, `data/generations/pending-*`, which no other reader opens. Af
 that directory gets a new name, so neither a late write nor a failed deletion reaches a later call.
 
 A marker in the pending directory says that its files are to be committed. The next holder of the
-job's lock therefore completes an interrupted commit, and discards everything else.
+job's lock therefore completes an interrupted commit, and discards everything else. The marker
+names the state that the files replace, so that they never replace a backup that the owner restored.
 
 Only an upload commits a call that may still be rejected: the site may vanish and be counted, but
 a retry has other limits. That commit is reverted, and repeated if a later retry counts the update.
@@ -20,14 +21,16 @@ import threading
 from pathlib import Path
 
 from secagg.errors import ConfigurationError
+from secagg.site.trainer_state import STATE_FILE_NAMES
 from secagg.site.trainers.state_generations import (
     Generation,
     StateGenerations,
+    identify_state,
     link_file,
     list_state_files,
 )
 from secagg.site.training import StateView
-from secagg.storage.files import create_directory, sync_directory
+from secagg.storage.files import create_directory, sync_directory, write_durably
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +40,15 @@ _SUCCESS_MARKER_NAME = "succeeded"
 _REVERT_PREFIX = "open-call-"
 """The number of the generation to return to follows. Release 0.4.0 had one during each call."""
 _LEGACY_FAILURE_MARKER_NAME = "previous-call-failed"
+
+
+def _describe_files(directory: Path) -> dict[str, bytes]:
+    """Return a line for each state file that may exist, by its name."""
+    identities = identify_state(directory)
+    return {
+        name: f"{name} {identities[name][0].hex() if name in identities else 'absent'}".encode()
+        for name in STATE_FILE_NAMES
+    }
 
 
 class StateStore:
@@ -72,7 +84,7 @@ class StateStore:
                 self._has_succeeded = False
                 legacy_path.unlink()
             for path in self._directory.glob(f"{_PENDING_PREFIX}*"):
-                if (path / _SUCCESS_MARKER_NAME).exists():
+                if (path / _SUCCESS_MARKER_NAME).exists() and self._is_committable(path):
                     self._commit_files(path)
                     (path / _SUCCESS_MARKER_NAME).unlink()
                 else:
@@ -154,13 +166,21 @@ class StateStore:
             return StateView(self.generations.trainer_directory, path, is_snapshot=True)
 
     def _create_marker(self) -> None:
-        if not (path := self._pending_directory / _SUCCESS_MARKER_NAME).exists():
-            try:
-                path.touch()
-                sync_directory(path.parent)
-            except OSError:
-                if list_state_files(path.parent):
-                    raise
+        path = self._pending_directory / _SUCCESS_MARKER_NAME
+        try:
+            content = b"\n".join(_describe_files(self.generations.trainer_directory).values())
+            if not path.exists() or path.read_bytes() != content:
+                write_durably(path, content)
+        except OSError:
+            if list_state_files(path.parent):
+                raise
+
+    def _is_committable(self, directory: Path) -> bool:
+        """Whether each file replaces what the marker names, or is already current."""
+        lines = (directory / _SUCCESS_MARKER_NAME).read_bytes().splitlines()
+        lines += _describe_files(directory).values()
+        current = _describe_files(self.generations.trainer_directory)
+        return all(current[path.name] in lines for path in list_state_files(directory))
 
     def _delete_marker(self) -> None:
         if (path := self._pending_directory / _SUCCESS_MARKER_NAME).exists():
