@@ -28,3 +28,20 @@ def test_new_epoch_replaces_the_time_of_the_previous_one():
     clock.follow_leader(2, 100.0)
 
     assert clock.get_time() < 1000
+
+
+@pytest.mark.parametrize(("has_led", "epoch"), [(True, 2), (False, 2), (False, 1)])
+def test_buffered_updates_do_not_set_the_clock_back(monkeypatch, has_led, epoch):
+    local_time = 0.0
+    monkeypatch.setattr(clock_module, "get_monotonic_time", lambda: local_time)
+    clock, start = ClusterClock(), 1e10
+    clock.advance_to(start) if has_led else clock.follow_leader(1, start)
+
+    local_time = 60.0  # The process resumes, and reads the updates of the first 20 seconds.
+    for index in range(200):
+        clock.follow_leader(epoch, start + 0.1 * index)
+    assert clock.get_time() == start + 60
+
+    for local_time in range(61, 70):  # A leader that really is behind prevails.
+        clock.follow_leader(epoch + 1, start + local_time - 30)
+    assert clock.get_time() == start + 39
