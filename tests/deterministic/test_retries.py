@@ -350,3 +350,23 @@ def test_equal_set_after_a_revert_does_not_show_one_changed_site():
         world.wait_for_version(3, 200)
 
         assert world.checker.survivor_sets[-1] != ALL_SITES
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_retry_samples_the_only_permitted_set(monkeypatch, seed):
+    plan_step = RevealPlanner.plan_step
+
+    def abort_first_publication(planner, view, now):
+        step = plan_step(planner, view, now)
+        if step is None or view.run.state.phase != "publish" or view.state.abort_count:
+            return step
+        return abort_for_deadline(view.state, view.run, now)
+
+    monkeypatch.setattr(RevealPlanner, "plan_step", abort_first_publication)
+    layout = Layout(site_count=8, sample_size=6, min_survivors=6, back_to_back=False)
+    with open_world(seed, layout) as world:
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+
+        world.wait_for_version(1, 200)
+
+        assert list_abort_reasons(world) == [AbortReason.DEADLINE_PASSED]

@@ -11,8 +11,9 @@ Sites are identified by roster index. The leader and the committee members apply
 """
 
 from collections.abc import Iterable, Set
+from typing import Protocol
 
-from secagg.protocol.descriptor import RunContext
+from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.rounds.known_sums import KnownSums
 from secagg.protocol.wire import unpack_indexes
 
@@ -20,10 +21,18 @@ MIN_DIFFERENT_SITES = 3
 _UNKNOWN_SITE_ID = "(not in the roster)"
 
 
+class _Membership(Protocol):
+    @property
+    def roster(self) -> Roster: ...
+
+    @property
+    def policy(self) -> Policy: ...
+
+
 class RetryRule:
     """The policy and the roster are those of the run, even if the authority has changed them."""
 
-    def __init__(self, context: RunContext, sums: KnownSums) -> None:
+    def __init__(self, context: _Membership, sums: KnownSums) -> None:
         self._sites = context.roster.sites
         self._min_organizations = context.policy.min_organizations
         self.is_full = sums.is_full

@@ -33,6 +33,7 @@ from secagg.protocol.rounds.joint_draw import (
 from secagg.protocol.rounds.link_sharing import compute_load
 from secagg.protocol.rounds.pacing import SLOW_FRACTION
 from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
@@ -140,6 +141,20 @@ def _can_plan_early(view: StateView) -> bool:
         and view.policy.sample_size <= _MAX_EARLY_SAMPLE_SIZE
         and not view.state.revealed_sets
     )
+
+
+def _find_required_set(
+    view: StateView, sample: Collection[int], connected: Collection[int]
+) -> Collection[int]:
+    """Return the last opened set, if the retry may be unable to open any other from `sample`."""
+    if not view.state.revealed_sets:
+        return ()
+    rule = RetryRule(view, view.state.known_sums)
+    new_sites = {index for index in sample if index in connected} - rule.seen_sites
+    opened_set = rule.revealed_sets[-1]
+    if (rule.is_large_enough(new_sites) and not rule.is_full) or opened_set <= set(sample):
+        return ()
+    return opened_set if all(index in connected for index in opened_set) else ()
 
 
 def _get_arrival_grace_seconds(settings: Settings) -> float:
@@ -434,6 +449,8 @@ class Scheduler:
         if sum(index in connected for index in sample) < policy.min_survivors:
             # After a change of the policy or the roster, absent sites may displace connected ones.
             sample = self._draw(view, connected, present, window, now) or sample
+        if opened_set := _find_required_set(view, sample, connected):
+            sample = self._draw(view, connected, opened_set, window, now) or sample
         live_sites = [view.roster.sites[index] for index in sample if index in connected]
         organization_count = len({site.organization for site in live_sites})
         if len(live_sites) < policy.min_survivors or organization_count < policy.min_organizations:
