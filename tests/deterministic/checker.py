@@ -197,6 +197,10 @@ class Checker:
         if state.signed_base and state.signed_base != previous.signed_base:
             require(self.is_on_majority(state.signed_base.model), "P6: a base is not stored")
             self._values = self._read_values(state.signed_base.model)
+        elif previous.signed_base and not state.signed_base and state.head == previous.head:
+            has_command = any(key.startswith("secagg/audit/") for key in records)
+            require(has_command, "a pending base vanished without a command")
+            self._values = self._read_values(state.head_manifest.model)
         if previous.attempt and not state.attempt:
             is_recorded = get_attempt_key(previous.attempt.number, self.job) in puts
             require(is_recorded, "P4: an attempt ended without a record")

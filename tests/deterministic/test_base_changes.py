@@ -114,6 +114,8 @@ def test_revert_to_the_head_cancels_a_replacement():
         world.wait_for_version(2, 100)
 
         assert get_manifest(world, 2).model.size == get_manifest(world, 1).model.size
+        assert get_manifest(world, 2).signed_base is None
+        assert get_manifest(world, 2).delta is not None  # The next version's momentum needs it.
 
 
 def test_sizes_of_the_previous_model_do_not_carry_over():

@@ -78,8 +78,9 @@ async def change_base(
                 await client.get_status()  # No later read is behind the leader that refused.
                 if not (later := await client.list_manifests(next_version)):
                     raise
-            if later[0].manifest.signed_base == base:  # Only the answer to a first copy was lost.
-                return next_version
+            is_cancellation = source_version == head.manifest.version
+            if later[0].manifest.signed_base == (None if is_cancellation else base):
+                return next_version  # Only the answer to a first copy was lost.
             if loop.time() > deadline:
                 raise UnavailableError(
                     "each signature was outdated by a new version, and nothing was changed; "

@@ -136,6 +136,9 @@ def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | Non
     if base == state.signed_base:
         return None
     verify_base(view.authority_key, base, state.head_digest)
+    is_cancellation = base.source_version == state.head_manifest.version
+    if is_cancellation and state.signed_base is None:
+        return None
     require_disclosure_acceptance(
         "a replacement" if base.source_version is None else "a revert",
         view.policy.sample_size,
@@ -149,7 +152,7 @@ def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | Non
         )
     state = replace(
         proposal.state,
-        signed_base=base,
+        signed_base=None if is_cancellation else base,
         last_upload=None,
         forecast=None,
         revealed_sets=(),
