@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from secagg.administration.queries.client import ClusterClient
+from secagg.coordinator.leader.diagnosis import list_organization_problems
 from secagg.coordinator.leader.failing_organizations import FailingOrganizations
 from secagg.protocol.operations import Exclusion
 from tests.deterministic.federation import Layout
@@ -59,3 +60,18 @@ def test_dropouts_and_aborts_do_not_count(reason, version, is_failing):
         organizations.record_attempt(record, range(5), roster)
 
     assert bool(organizations.list_exclusions(roster)) is is_failing
+
+
+def test_each_reason_has_its_own_sites_and_remedy():
+    organizations, roster = FailingOrganizations(), get_membership(5, 3).roster
+    exclusions = {Exclusion.TRAINING_FAILED: [0], Exclusion.TRAINING_TIMED_OUT: [1]}
+    for attempt in range(3):
+        organizations.record_attempt(
+            create_record(attempt, exclusions, version=1), range(5), roster
+        )
+
+    failed, timed_out = list_organization_problems(roster, organizations)
+
+    assert (failed.site_ids, timed_out.site_ids) == tuple((s.site_id,) for s in roster.sites[:2])
+    assert "fix the trainer" in failed.remedy
+    assert "raise round_seconds" in timed_out.remedy

@@ -333,3 +333,15 @@ def test_checker_finds_the_stall_from_a_shared_blob_directory(monkeypatch):
         # The default job's attempt numbers then overtake those of the other job.
         world.workloads[SECOND_JOB].max_training_seconds = 1.0
         world.wait_for_more_versions(3, 6)
+
+
+def test_status_tells_absent_sites_from_those_that_run_other_jobs():
+    with open_world(0, LAYOUT, world_type=JobWorld) as world:
+        world.jobs_by_site = dict.fromkeys(range(3), (DEFAULT_JOB,))
+        world.create_second_job()
+        world.run_for(10)
+
+        (problem,) = world.call_client(lambda client: client.get_status(), SECOND_JOB).problems
+
+        assert "3 of them run only other jobs" in problem.cause
+        assert "--job demand=MODULE:FUNCTION" in problem.remedy

@@ -97,7 +97,9 @@ def list_training_problems(
     connected: Collection[int],
     software_versions: Mapping[int, str],
     now: float,
+    online: Collection[int] = (),
 ) -> list[Problem]:
+    """`connected` are the sites that run this job, and `online` those that run any."""
     organizations = [site.organization for site in roster.sites if not site.is_revoked]
     if shortfall := find_shortfall(policy.sample_size, policy.min_organizations, organizations):
         return [shortfall]
@@ -113,7 +115,7 @@ def list_training_problems(
         return []
     is_due = state.attempt is None and idle_seconds <= 0
     problems = (
-        _find_absent_sites(policy, roster, connected, software_versions, is_due),
+        _find_absent_sites(policy, roster, connected, software_versions, is_due, online),
         _find_overdue_attempt(state, now),
         _find_aborts(state, policy, roster),
     )
@@ -144,6 +146,7 @@ def _find_absent_sites(
     connected: Collection[int],
     software_versions: Mapping[int, str],
     is_due: bool,
+    online: Collection[int],
 ) -> Problem | None:
     enrolled = {index: site for index, site in enumerate(roster.sites) if not site.is_revoked}
     counts = Counter(site.organization for index, site in enrolled.items() if index in connected)
@@ -158,6 +161,10 @@ def _find_absent_sites(
     )
     severity = Verdict.STALLED if is_due else Verdict.WARNING
     remedy = _CONNECTION_REMEDY
+    if other_job_count := sum(index in online for index in absent):
+        cause += f" for this job, and {other_job_count} of them run only other jobs"
+        option = "--trainer " if policy.job == DEFAULT_JOB else f"--job {policy.job}="
+        remedy = f"restart those with `{option}MODULE:FUNCTION`; for any others, {remedy}"
     if outdated_count := sum(software_versions.get(index) == "" for index in absent):
         remedy = (
             f"upgrade the {outdated_count} of them that run an older release; otherwise {remedy}"
@@ -371,15 +378,16 @@ def list_duplicate_problems(roster: Roster, indexes: Sequence[int]) -> Iterator[
 def list_organization_problems(
     roster: Roster, organizations: FailingOrganizations
 ) -> Iterator[Problem]:
-    if exclusions := organizations.list_exclusions(roster):
-        [(reason, _)] = Counter(exclusions.values()).most_common(1)
+    exclusions = organizations.list_exclusions(roster)
+    for reason, _ in Counter(exclusions.values()).most_common():
         problem = Problem(
             ProblemCode.ORGANIZATION_LEFT_OUT,
             f"at least {MIN_MISSED_VERSION_COUNT} versions in a row left out every sampled site of "
             f"these organizations, most recently as {reason}",
             REMEDY_BY_EXCLUSION[reason],
         )
-        yield _name_sites(problem, roster, list(exclusions))
+        indexes = [index for index, item in exclusions.items() if item is reason]
+        yield _name_sites(problem, roster, indexes)
 
 
 def list_node_problems(nodes: Sequence[NodeStatus], leader: str) -> Iterator[Problem]:

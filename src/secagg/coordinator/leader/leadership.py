@@ -191,8 +191,17 @@ class Leadership:
     def _build_status(self, job: str) -> ClusterStatus:
         driver, now = self._get_driver(job), self._links.clock.get_time()
         voter_names, aggregator_names = self._get_term().voter_names, self._aggregators.list_names()
+        online = set[int]().union(
+            *(item.leader.presence.connected for item in self._drivers.values())
+        )
         status = build_status(
-            driver.leader, self._hub, self._services.peers, voter_names, aggregator_names, now
+            driver.leader,
+            self._hub,
+            self._services.peers,
+            voter_names,
+            aggregator_names,
+            now,
+            online,
         )
         problems = (
             *status.problems,

@@ -53,6 +53,7 @@ def build_status(
     voter_names: Collection[str],
     aggregator_names: set[str],
     now: float,
+    online_sites: Collection[int] = (),
 ) -> ClusterStatus:
     state, attempt_status = leader.view.state, None
     if leader.collection is not None:
@@ -107,6 +108,7 @@ def build_status(
         leader.presence.connected,
         leader.processes.software_versions,
         now,
+        online_sites,
     )
     if compute_verdict(training_problems) is not Verdict.STALLED:
         training_problems += diagnosis.list_opening_problems(
