@@ -198,7 +198,7 @@ class Checker:
             require(self.is_on_majority(state.signed_base.model), "P6: a base is not stored")
             self._values = self._read_values(state.signed_base.model)
         elif previous.signed_base and not state.signed_base and state.head == previous.head:
-            has_command = any(key.startswith("secagg/audit/") for key in records)
+            has_command = any(key.startswith("secagg/audit/") for key in puts)
             require(has_command, "a pending base vanished without a command")
             self._values = self._read_values(state.head_manifest.model)
         if previous.attempt and not state.attempt:

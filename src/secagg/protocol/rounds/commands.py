@@ -137,7 +137,7 @@ def change_base(view: StateView, base: SignedBase, now: float) -> Proposal | Non
         return None
     verify_base(view.authority_key, base, state.head_digest)
     is_cancellation = base.source_version == state.head_manifest.version
-    if is_cancellation and state.signed_base is None:
+    if is_cancellation and not (state.signed_base or state.revealed_sets):
         return None
     require_disclosure_acceptance(
         "a replacement" if base.source_version is None else "a revert",
