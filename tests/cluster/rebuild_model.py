@@ -17,8 +17,9 @@ Every decision comes from `secagg.cluster.rebuild_rules`. The model supplies the
 - `recover` first copies a chain and then writes its entry, and may crash in between or before it
   creates its token. The token may also never be used, as after a reboot.
 - A disk that missed a recovery counts as faulty until it has caught up. Alternatively it is intact,
-  and either the recovered disk returns to any state since the command, or, after
-  the only recovery, one member's is wiped.
+  and either the recovered disk returns to any state since the command, or one member's is wiped.
+- A recovery has read only its sources, and must not take effect beside an intact disk with a
+  released record that is in the history of none of them. The command reaches no running replica.
 
 The model omits single replicas, gaps, `lost_id`, the deletion of other branches, and how `recover`
 ranks an unused recovery by its versions. Tests on real processes cover those.
@@ -35,7 +36,7 @@ from collections import deque
 from typing import NamedTuple
 
 from secagg.cluster import rebuild_rules as rules
-from secagg.storage.ledger.entry import EntryHeader, EntryId
+from secagg.storage.ledger.entry import EntryHeader, EntryId, Review
 
 STOPPED = -1
 NAMES = "abcde"
@@ -75,6 +76,9 @@ class Entry(NamedTuple):
     history: int
     chain: int
     """Its predecessors with records."""
+    review: Review | None = None
+    reviewed: int = 0
+    """In a recovery entry, the histories of the command's sources."""
 
 
 class Replica(NamedTuple):
@@ -182,9 +186,10 @@ def create_headers(entries, memberships, votes):
             list_names(memberships, index),
             None,
             True,
-            (),
+            ("key",) * entry.has_records,
             (),
             voters=list_names(votes, index),
+            review=entry.review,
         )
         for index, entry in enumerate(entries)
     )
@@ -207,7 +212,7 @@ def get_stored_mask(state, index):
 def append_entry(state, parent_index, members, voters, **fields):
     index = len(state.entries)
     parent = state.entries[parent_index]
-    entry = parent._replace(
+    entry = parent._replace(review=None, reviewed=0)._replace(
         history=parent.history | 1 << index,
         chain=parent.chain | parent.has_records << parent_index,
         **fields,
@@ -230,6 +235,16 @@ def list_recoveries(state):
         for index, item in enumerate(state.entries)
         if index and item.start == index and item.offset
     ]
+
+
+def find_unreviewed_mask(state, recovery):
+    """Return the entries with records that `recovery` has not read, and that do not follow it."""
+    recoveries = list_recoveries(state)
+    return ~state.entries[recovery].reviewed & sum(
+        1 << index
+        for index, item in enumerate(state.entries)
+        if item.has_records and index not in recoveries and not item.history >> recovery & 1
+    )
 
 
 class Model:
@@ -378,9 +393,8 @@ class Model:
             if replica.token >> state.released & 1:
                 successor = update_replica(intact, i, is_faulty=True, disk=mask)
                 yield f"start {start} is launched, and replica {i} is faulty", successor
-            is_first = len(list_recoveries(state)) == 1
             has_wiped_disk = any(item.is_wiped for item in state.replicas)
-            if replica.member_of >> start & 1 and is_first and not has_wiped_disk:
+            if replica.member_of >> start & 1 and not has_wiped_disk:
                 successor = update_replica(intact, i, is_faulty=True, is_wiped=True, disk=0)
                 yield f"start {start} is launched, and replica {i} reads as empty", successor
 
@@ -484,8 +498,12 @@ class Model:
         return any((replica.disk & ~history) >> index & 1 for index in list_recoveries(state))
 
     def _create_summary(self, headers, mask, **fields):
-        selected = rules.summarize_headers(headers[index] for index in list_bits(mask))
-        return rules.LedgerSummary(headers=selected, **fields)
+        stored = [headers[index] for index in list_bits(mask)]
+        return rules.LedgerSummary(
+            headers=rules.summarize_headers(stored),
+            newest_records=rules.summarize_records(stored),
+            **fields,
+        )
 
     def _list_summaries(self, headers, disk, is_uncertain, is_wiped, rejections, quorum, can_store):
         extra_masks = list_submasks((1 << len(headers)) - 1 & ~disk) if is_uncertain else [0]
@@ -538,6 +556,7 @@ class Model:
         recoveries = list_recoveries(state)
         self._check_members_suffice(state)
         may_wait = state.is_damaged or len(recoveries) > 1
+        may_wait |= any(find_unreviewed_mask(state, index) for index in recoveries)
         for group in self._majorities:
             offers = tuple(self._describe_offer(state, i) for i in group)
             is_complete = len(group) == len(self._names) and not may_wait
@@ -549,7 +568,15 @@ class Model:
                 head = get_index(plan.head)
                 if is_complete and not self._has_chain(state, head):
                     raise InvariantError(f"no intact disk has the chain of head {head}")
-                self._find_adopted_recovery(state, head, f"a rebuild by {group} from {head}")
+                action = f"a rebuild by {group} from {head}"
+                if self._find_adopted_recovery(state, head, action) == head:
+                    self._check_review(state, group, head)
+
+    def _check_review(self, state, group, recovery):
+        unreviewed = find_unreviewed_mask(state, recovery) & state.entries[state.released].history
+        for i in group:
+            if state.replicas[i].disk & unreviewed and not state.replicas[i].is_faulty:
+                raise InvariantError(f"recovery {recovery} discards unread records of replica {i}")
 
     def _check_members_suffice(self, state):
         """With intact disks, the members of the released tail restart, even after a failed try."""
@@ -661,6 +688,8 @@ class Model:
                 copied = self._write_entries(base, i, chain, is_partial=True)
                 yield f"recover on {where} crashes after its copy from {head}", copied
                 new_id = rules.create_recovery_id(plan.generation, bytes([index]))
+                sources = (state.entries[j] for j in list_bits(replica.disk | source))
+                histories = (item.history | item.reviewed for item in sources if item.offset)
                 successor = append_entry(
                     base,
                     head,
@@ -671,6 +700,8 @@ class Model:
                     recovery_ids=(*plan.known_ids, new_id),
                     has_records=True,
                     start=index,
+                    review=plan.review,
+                    reviewed=functools.reduce(int.__or__, histories),
                 )
                 successor = update_replica(
                     successor, i, disk=replica.disk | chain | 1 << index, is_wiped=False

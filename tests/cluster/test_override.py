@@ -97,8 +97,10 @@ def test_recovery_supersedes_a_serving_majority_only_once_that_is_stopped(replic
 
     kill_replicas(*replicas)
     restored.restore_disk()
-    restored.override_cluster()
-    start_replicas(restored, running)
+    running.start()
+    running.wait_for_reason("unreachable")
+    restored.override_cluster(running)
+    start_replicas(restored)
     start_replicas(stopped)
     assert_all_are_voters(replicas, {"before": b"1", "after": None})
     wait_until(stopped.ledger.forks.list_ids, "the discarded entries are kept aside")
@@ -173,21 +175,90 @@ def test_chosen_replica_that_crashes_does_not_repeat_the_recovery(replicas):
 @pytest.mark.parametrize("killed_index", [0, 1])
 @pytest.mark.parametrize("step", REBUILD_STEPS)
 def test_recovery_completes_after_a_power_loss_at_each_step(replicas, killed_index, step):
+    chosen, wiped, absent = replicas
     start_replicas(*replicas)
-    replicas[0].write_value("key", b"1")
+    chosen.write_value("key", b"1")
+    assert_all_are_voters(replicas, {"key": b"1"})
     kill_replicas(*replicas)
-    replicas[0].override_cluster()
-    replicas[1].wipe_disk()
-    killed = replicas[killed_index]
-    killed.start(preamble=KILL_PREAMBLE.format(step=step))
-    replicas[1 - killed_index].start()
-    wait_until(lambda: killed.process.poll() == -9, "the replica is killed")
-    kill_replicas(*replicas[:2])
+    wiped.wipe_disk()
+    preambles = {replicas[killed_index]: {"preamble": KILL_PREAMBLE.format(step=step)}}
+    wiped.start(**preambles.get(wiped, {}))
+    wiped.wait_for_reason("unreachable")
+    chosen.override_cluster(wiped)
+    chosen.start(**preambles.get(chosen, {}))
+    wait_until(lambda: replicas[killed_index].process.poll() == -9, "the replica is killed")
+    kill_replicas(chosen, wiped)
 
-    start_replicas(*replicas[:2])
-    start_replicas(replicas[2])
+    if wiped.ledger.list_ids():
+        start_replicas(chosen, wiped)
+        start_replicas(absent)
+    else:  # Its new supervisor cannot tell whether the disk has served since the command.
+        start_replicas(*replicas)
 
     assert_all_are_voters(replicas, {"key": b"1", "recovery": b"1"})
+
+
+def write_value_without(absent, writer, other):
+    """All replicas are stopped afterwards, and `absent` lacks the value."""
+    start_replicas(absent, writer, other)
+    assert_all_are_voters([absent, writer, other], {})
+    absent.kill()
+    writer.write_value("key", b"acknowledged")
+    kill_replicas(writer, other)
+
+
+def test_cold_start_ignores_a_recovery_that_has_not_seen_a_write(replicas):
+    chosen, *holders = replicas
+    write_value_without(chosen, *holders)
+    chosen.override_cluster()
+    chosen.start()
+    holders[0].start()
+    chosen.wait_for_reason("has not seen all that it would discard: replica-1 holds records")
+    assert_no_member_starts(chosen, holders[0])
+
+    start_replicas(holders[1])
+
+    assert_all_are_voters(replicas, {"key": b"acknowledged", "recovery": None})
+
+
+def test_last_holder_of_a_write_waits_until_a_recovery_has_seen_it(replicas):
+    chosen, holder, wiped = replicas
+    write_value_without(chosen, holder, wiped)
+    wiped.wipe_disk()
+    chosen.override_cluster()
+    chosen.start()
+    wiped.start()
+    chosen.wait_for_reason("an absent replica may hold a later history")
+    holder.start()
+    holder.wait_for_reason("replica-1 holds records")
+    assert_no_member_starts(*replicas)
+
+    chosen.kill()
+    chosen.override_cluster(holder, wiped)
+    start_replicas(chosen)
+
+    assert_all_are_voters(replicas, {"key": None, "recovery": b"1"})
+
+
+def test_first_of_two_recoveries_forms_no_cluster_with_an_emptied_disk(replicas):
+    first, second, wiped = replicas
+    start_replicas(*replicas)
+    assert_all_are_voters(replicas, {})
+    kill_replicas(*replicas)
+    first.override_cluster()
+    second.override_cluster()
+    start_replicas(second, wiped)
+    second.write_value("key", b"acknowledged")
+    kill_replicas(second, wiped)
+    wiped.wipe_disk()
+
+    first.start()
+    wiped.start()
+
+    first.wait_for_reason("an absent replica may hold a later history")
+    second.start()
+    first.wait_for_reason("two histories")
+    assert_no_member_starts(*replicas)
 
 
 def test_recovery_completes_if_only_the_other_replica_has_stored_its_start(replicas):

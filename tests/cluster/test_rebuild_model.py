@@ -6,8 +6,11 @@ from secagg.cluster import rebuild_rules as rules
 from secagg.storage.ledger.entry import EntryHeader, Position
 from tests.cluster.rebuild_model import (
     Bounds,
+    InvariantError,
     Model,
     Safeguard,
+    create_initial_state,
+    normalize_state,
     search_exhaustively,
     search_randomly,
 )
@@ -53,12 +56,42 @@ def find_counterexample(bounds, first_seed):
         (Safeguard.FENCE_GENERATION, Bounds(3, 4, **PLAIN), 36),
         (Safeguard.COUNT_VOTERS, Bounds(3, 4, **PLAIN), 1619),
         (Safeguard.REMOVE_IN_TWO_STEPS, Bounds(3, 4, **PLAIN), 45),
-        (Safeguard.FIX_QUORUM_ONCE, Bounds(3, 5, 1, **PLAIN), 8458),
     ],
     ids=lambda value: getattr(value, "name", ""),
 )
 def test_search_fails_without_a_step_of_the_protocol(safeguard, bounds, first_seed):
     assert find_counterexample(bounds._replace(removed=safeguard), first_seed)
+
+
+def replay_actions(bounds, actions):
+    """Return the states that `actions` can reach, after checking the rebuilds from each."""
+    model, states = Model(bounds), {create_initial_state(bounds)}
+    for expected_action in (*actions, None):
+        reached_states, states = states, set()
+        for state in reached_states:
+            steps = (step for kind in model.list_step_kinds(state) for step in kind(state))
+            states.update(normalize_state(item) for name, item in steps if name == expected_action)
+    return reached_states
+
+
+def test_search_fails_if_a_token_names_a_second_majority():
+    """Random walks miss this schedule, and the exhaustive search needs minutes to find it."""
+    bounds = Bounds(3, 3, 1, **PLAIN)
+    actions = [
+        "recover 1 on replica 0 from 0",
+        "replica 1 names the quorum (0, 1)",
+        "rebuild 2 by (0, 1) from 1 (stale=None, full=None)",
+        "replica 0 confirms start 2",
+        "start 2 is launched, and replica 0 is faulty",
+        "replica 2 names the quorum (0, 2)",
+        "commit 3 toward the members [1, 2]",
+        "replica 1 stores 3",
+        "replica 2 stores 3",
+    ]
+
+    assert not replay_actions(bounds, actions)
+    with pytest.raises(InvariantError, match="omits the released entry 3"):
+        replay_actions(bounds._replace(removed=Safeguard.FIX_QUORUM_ONCE), actions)
 
 
 def select_oldest_start(starts, replica_count):
@@ -90,7 +123,7 @@ MUTATIONS = [
         Bounds(3, 4, 0, False, has_all_members=False),
         12342,
     ),
-    ("list_verified_names", lambda _, summaries: set(summaries), Bounds(3, 4, **PLAIN), 65),
+    ("list_verified_names", lambda _, summaries: set(summaries), Bounds(3, 4, **PLAIN), 121),
     ("is_group_covered", accept_one_more_unverified_member, Bounds(5, 4, **PLAIN), 131),
     ("compute_next_generation", lambda _: 2, Bounds(3, 5, **PLAIN), 13219),
     ("find_running_generation", select_oldest_start, Bounds(3, 4, **PLAIN), 548),
@@ -98,6 +131,8 @@ MUTATIONS = [
     ("list_recoveries_to_reject", lambda *_: frozenset(), Bounds(3, 3, 1, **PLAIN), 21),
     ("has_enough_ledgers", lambda *_: True, Bounds(3, 4, 1, **PLAIN, has_all_members=False), 16061),
     ("list_forked_entries", lambda *_: [], Bounds(3, 5, 2, **PLAIN), 13),
+    ("describe_unreviewed_records", lambda *_: None, Bounds(3, 3, 1, **PLAIN), 9),
+    ("has_enough_witnesses", lambda *_: True, Bounds(3, 5, 2, **PLAIN), 22117),
     ("merge_recovery_ids", select_fewest_ids, Bounds(3, 5, 2, **PLAIN), 115),
 ]
 
@@ -119,4 +154,4 @@ def test_search_fails_unless_a_recovery_outranks_later_generations(monkeypatch):
     position = property(lambda header: Position(0, header.id.generation, header.id.offset))
     monkeypatch.setattr(EntryHeader, "position", position)
 
-    assert find_counterexample(Bounds(3, 5, 1, **PLAIN), 492)
+    assert find_counterexample(Bounds(3, 5, 1, **PLAIN), 2229)

@@ -9,14 +9,16 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
+from secagg.administration.control.remaining_copies import check_remaining_copies
 from secagg.administration.directories import find_client_directory
 from secagg.administration.queries.watermark import accept_lost_versions
-from secagg.errors import SecaggError
+from secagg.errors import ConfigurationError, SecaggError
 from secagg.protocol.archive import GROUP_SIZE
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.verdict import ProblemCode
 from secagg.protocol.wire import compute_digest
 from secagg.simulation.nodes.local_cluster import LocalCluster
+from secagg.storage.archive.config import get_config_path
 from secagg.storage.archive.groups import list_released_blobs, map_blob_versions
 from secagg.storage.blobs import BlobStore
 from secagg.transport.errors import RequestError
@@ -504,6 +506,61 @@ def test_recover_keeps_the_archive_and_returns_to_an_archived_version(create_arc
     assert manifests[31].delta != old_manifests[31].delta
     assert archive.has_objects(manifests + old_manifests)
     archive.assert_readable()
+
+
+def test_recover_copies_the_archived_files_that_no_bucket_returns(create_archive, tmp_path):
+    archive = create_archive()
+    [(name, node)] = archive.nodes.items()
+    archive.start_archive()
+    manifests = archive.wait_until_moved()
+    run_command("backup", archive.path, backup_path := tmp_path / "backup")
+    archive.stop_cluster()
+    for server in archive.servers:
+        server.delete_blob(manifests[5].delta)
+
+    def run_recover(*options):
+        result = run_command("coordinator", "recover", node.path, "--yes", *options)
+        return " ".join((result.stdout + result.stderr).split())
+
+    output = run_recover()
+    assert "holds version(s) 0 to 4, 6 to 15" in output and "lacks files of version(s) 5." in output
+    archive.configure_nodes(secret_access_key="wrong")
+    assert "lists version(s) 1 to 15 as archived, but they were not read back" in run_recover()
+    archive.configure_nodes()
+    assert "lacks" not in run_recover("--from", backup_path)
+
+    assert archive.list_local_blobs(name, manifests) <= {manifests[5].delta, manifests[5].model}
+    archive.cluster.start_all_nodes()
+    wait_until(lambda: archive.has_objects(manifests), "the replica has repaired the buckets")
+    archive.assert_readable()
+
+
+def test_replace_counts_only_the_archived_versions_that_a_bucket_has_now(create_archive):
+    archive = create_archive(replica_count=3)
+    *remaining, replaced = archive.nodes
+    archive.start_archive()
+    manifests = archive.wait_until_moved()
+    archive.cluster.stop_nodes(replaced)
+    delta = manifests[5].delta
+
+    def check_copies(timeout_seconds):
+        async def run_check(client):
+            client.timeout_seconds = timeout_seconds
+            return await check_remaining_copies(client, replaced)
+
+        return archive.deployment.call_client(run_check)
+
+    archive.servers[0].delete_blob(delta)
+    assert check_copies(90)
+    for name in remaining:
+        get_config_path(archive.nodes[name]).unlink()
+    with pytest.raises(ConfigurationError, match=r"holds version\(s\) 1 to 15,"):
+        check_copies(8)
+    for server in archive.servers:
+        server.delete_blob(delta)
+    archive.configure_nodes()
+    with pytest.raises(ConfigurationError, match=r"holds version\(s\) 5,"):
+        check_copies(8)
 
 
 def test_archived_job_moves_too(create_archive, tmp_path):

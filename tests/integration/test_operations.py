@@ -20,7 +20,7 @@ from tests.integration.steps import Gate
 from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.federations import create_small_federation
 from tests.support.ledger_files import read_head
-from tests.support.replica_group import wait_until
+from tests.support.replica_group import Replica, wait_until
 
 
 def train_until(deployment, version, site_ids=ALL_SITES):
@@ -125,9 +125,13 @@ def test_quorum_loss_with_an_old_disk_keeps_files_and_needs_consent(create_deplo
     lost_version = train_until(deployment, 3)
     cluster.kill_nodes(returning)
     replace_machines(deployment, lost)
+    cluster.start_nodes(lost)
+    Replica(cluster.nodes[lost].path).wait_for_reason("unreachable")
 
     output = run_command("coordinator", "recover", cluster.nodes[survivor].path, "--yes").stdout
-    cluster.start_all_nodes()
+    cluster.start_nodes(survivor)
+    wait_until(lambda: read_head(cluster.nodes[survivor]).start_digest, "the recovery is in use")
+    cluster.start_nodes(returning)  # Any earlier, its later versions would stop the recovery.
 
     assert "is at version 1" in output
     wait_until(lambda: "records version 3" in read_list_error(deployment), "the loss is reported")

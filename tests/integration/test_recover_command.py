@@ -18,7 +18,7 @@ from tests.integration.test_corrupt_state import (
     wait_for_whole_ledgers,
 )
 from tests.support.commands import read_error_output, run_command
-from tests.support.ledger_files import destroy_files, find_entry_paths, read_stored_state
+from tests.support.ledger_files import destroy_files, find_entry_paths
 from tests.support.replica_group import Replica, wait_until
 
 
@@ -150,9 +150,7 @@ def test_recover_ends_the_wait_after_two_unaware_recoveries(create_deployment):
     wait_until(open_node_ledger(discarded).forks.list_ids, "the other recovery is kept aside")
 
 
-def test_abandoned_recovery_beside_an_empty_disk_trains_nothing_and_can_be_undone(
-    create_deployment,
-):
+def test_abandoned_recovery_beside_an_empty_disk_does_not_take_effect(create_deployment):
     deployment, _ = train_and_stop(create_deployment, 3)
     cluster = deployment.cluster
     abandoned, used, third = (node.config.name for node in cluster.nodes.values())
@@ -168,18 +166,49 @@ def test_abandoned_recovery_beside_an_empty_disk_trains_nothing_and_can_be_undon
 
     cluster.start_nodes(abandoned, third)
 
-    wait_until(lambda: open_node_ledger(cluster.nodes[third]).read_released(), "it takes effect")
-    assert "records version 3" in read_error_output("resume", deployment.path, "--timeout", 3)
+    waiting = Replica(cluster.nodes[abandoned].path)
+    waiting.wait_for_reason("an absent replica may hold a later history")
     cluster.start_nodes(used)
-    forks = open_node_ledger(node).forks
-    wait_until(lambda: forks.list_ids() and read_stored_state(node).awaits_incarnation, "it joins")
-    cluster.stop_nodes(*cluster.nodes)
-    assert "is at version 3" in recover(node, "--from", forks.path)
-    cluster.start_nodes(used)  # The other two alone would resume, and reject the recovery.
-    Replica(node.path).wait_for_reason("unreachable")
-    cluster.start_all_nodes()
+    waiting.wait_for_reason("two histories")
+    cluster.stop_nodes(used)
+    assert "is at version 3" in recover(node)
+    cluster.start_nodes(used)
     deployment.get_status()
     assert deployment.call_client(lambda client: client.get_head()) == expected_head
     for name in (abandoned, third):
         deployment.wait_until_complete(name)
     assert deployment.call_client(lambda client: client.get_head()) == expected_head
+
+
+@pytest.mark.parametrize("has_majority", [True, False])
+def test_restore_discards_no_version_of_a_replica_that_did_not_answer(
+    create_deployment, tmp_path, has_majority
+):
+    deployment, backup_path = create_deployment(replica_count=3), tmp_path / "backup"
+    cluster = deployment.cluster
+    target, holder, third = cluster.nodes.values()
+    run_command("backup", deployment.path, backup_path, "--timeout", 90)
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    expected_head = deployment.call_client(lambda client: client.get_head())
+    deployment.wait_until_complete(holder.config.name)
+    wait_for_whole_ledgers(deployment)
+    cluster.stop_nodes(*cluster.nodes)
+    for node in [target] if has_majority else [target, third]:
+        cluster.wipe_node(node.config.name)
+    prompt = " ".join(read_error_output("restore", backup_path, target.path).split())
+    assert "replica-2, replica-3, which did not answer, will be lost" in prompt
+    run_command("restore", backup_path, target.path, "--yes")
+
+    cluster.start_nodes(target.config.name, holder.config.name)
+
+    Replica(target.path).wait_for_reason("replica-2 holds versions up to 1")
+    cluster.start_nodes(third.config.name)
+    if not has_majority:
+        Replica(third.path).wait_for_reason("replica-2 holds versions up to 1")
+        cluster.stop_nodes(target.config.name)
+        assert "is at version 1" in recover(target)
+        cluster.start_nodes(target.config.name)
+    assert deployment.get_status().head_version == 1
+    assert deployment.call_client(lambda client: client.get_head()) == expected_head
+    deployment.wait_until_complete(target.config.name)

@@ -20,6 +20,7 @@ from secagg.cluster.data_replacement import lock_node_directory
 from secagg.cluster.etcd_process import create_local_gateway_context, get_local_gateway_url
 from secagg.cluster.local_store import open_local_store
 from secagg.cluster.membership import list_members
+from secagg.cluster.peers import DISK_TIMEOUT_SECONDS, PeerClient
 from secagg.cluster.rebuild_rules import plan_recovery
 from secagg.cluster.recovery_entry import commit_recovery_entry
 from secagg.cluster.recovery_token import RecoveryToken
@@ -159,13 +160,27 @@ class Replica:
     def read_head(self):
         return select_head(self.ledger.read_headers().values())
 
-    def override_cluster(self):
-        """What `secagg coordinator recover` does to the ledger while no peer answers."""
+    async def _fetch_summaries(self, names):
+        peers = PeerClient(self.directory.config, create_peer_client_context(self.directory))
+        try:
+            summaries = await peers.fetch_summaries(names, DISK_TIMEOUT_SECONDS)
+        finally:
+            await peers.close()
+        return [summaries[name] for name in names]
+
+    def override_cluster(self, *running_peers):
+        """Write a recovery of this disk's history, which only `running_peers` have answered."""
+        names = [peer.directory.config.name for peer in running_peers]
         with lock_node_directory(self.directory):
-            plan = plan_recovery(ReplicaDisk(self.directory).create_summary(), ())
+            summaries = asyncio.run(self._fetch_summaries(names)) if names else ()
+            own_summary = ReplicaDisk(self.directory).create_summary()
+            plan, own_head = (
+                plan_recovery(own_summary, summaries),
+                plan_recovery(own_summary, ()).head,
+            )
             records = {"recovery": b"1"}
             content = Entry(
-                generation=0, offset=0, previous=plan.head.chain_tip, state=b"1", records=records
+                generation=0, offset=0, previous=own_head.chain_tip, state=b"1", records=records
             )
             commit_recovery_entry(self.directory, plan, content)
 

@@ -155,10 +155,10 @@ def restore_cluster(
             )
         if plan.later_data:
             print_notes([f"{plan.later_data}. This restore discards them, as --yes confirms."])
-        print_notes(plan.backup_damage)
+        print_notes([*plan.backup_damage, *plan.discarded_commands])
         if not is_confirmed:
-            prompt = f"Every replica will hold only {description}, and lose later ones. Continue?"
-            typer.confirm(prompt, abort=True, err=True)
+            prompt = f"Every replica will hold only {description}, and lose later ones"
+            ask_to_continue(prompt, plan.unreachable_names)
         report_progress = progress_bar.enter_context(show_progress("Restoring"))
 
     def update_progress(completed_count: int, total_count: int) -> None:
@@ -180,6 +180,15 @@ def restore_cluster(
     print_restart_steps(node.config.name, report)
 
 
+def ask_to_continue(prompt: str, unreachable_names: Sequence[str]) -> None:
+    if unreachable_names:
+        prompt += (
+            f". Later versions and commands on {', '.join(unreachable_names)}, which did not "
+            "answer, will be lost if the cluster restarts without those disks"
+        )
+    typer.confirm(f"{prompt}. Continue?", abort=True, err=True)
+
+
 def print_restart_steps(name: str, report: "RestoreReport") -> None:
     from secagg.administration.backups.version_selection import describe_versions
 
@@ -196,17 +205,30 @@ def print_restart_steps(name: str, report: "RestoreReport") -> None:
     for job in (name for name in report.heads if name != DEFAULT_JOB):
         print_line(f"     secagg resume DIRECTORY{format_job_option(job)}")
     if report.replaced_path:
-        print_notes([f"The discarded ledger entries will be in {report.replaced_path}."])
+        note = (
+            f"To return to the discarded versions, run `secagg coordinator recover` on {name} with "
+            f"--from {report.replaced_path}."
+        )
+        print_notes([note])
     if report.unreachable_names:
         note = (
             f"Not compared, because they did not answer: {', '.join(report.unreachable_names)}. "
-            f"A disk among them that has a later version loses it when it rejoins."
+            "If one of them takes part in the restart with later versions or commands, this "
+            "command has no effect, and the replicas' logs name those. If it rejoins only "
+            "afterwards, it moves them to data/ledger/forks."
         )
         print_notes([note])
     if report.archived_versions:
         note = (
             f"The archive holds {_format_job_versions(report.archived_versions)}. "
             "Keep the buckets, and give every replica its archive.json."
+        )
+        print_notes([note])
+    if report.unread_versions:
+        note = (
+            f"The ledger lists {_format_job_versions(report.unread_versions)} as archived, but "
+            "they were not read back from a bucket. Keep the buckets and every backup until "
+            "`secagg model verify` succeeds, and give every replica its archive.json."
         )
         print_notes([note])
     if report.incomplete_versions:

@@ -12,7 +12,7 @@ from secagg.cli.authority import (
     send_if_reachable,
     send_missing_revocation,
 )
-from secagg.cli.backup import LastVersions, print_restart_steps
+from secagg.cli.backup import LastVersions, ask_to_continue, print_restart_steps
 from secagg.cli.enrollment import install_and_report, write_request
 from secagg.cli.options import (
     AcceptDisclosure,
@@ -148,6 +148,14 @@ def recover_cluster(
         ),
     ] = None,
     version_options: LastVersions = None,
+    branch_name: Annotated[
+        str | None,
+        typer.Option(
+            "--branch",
+            metavar="NAME",
+            help="Continue the discarded history that the command has named.",
+        ),
+    ] = None,
     accepts_disclosure: AcceptDisclosure = False,
     is_confirmed: Confirmed = False,
 ) -> None:
@@ -178,12 +186,7 @@ def recover_cluster(
                     f", and discard versions {discard.version + 1} to {discard.newest_version}"
                     f"{format_job_suffix(discard.job)} with their tags"
                 )
-        if findings.unreachable_names:
-            prompt += (
-                f". Later versions and commands on {', '.join(findings.unreachable_names)}, which "
-                "did not answer, will be lost, unless you offer those disks with --from"
-            )
-        typer.confirm(f"{prompt}. Continue?", abort=True, err=True)
+        ask_to_continue(prompt, findings.unreachable_names)
 
     node = require_node_directory(directory)
     report = asyncio.run(
@@ -193,6 +196,7 @@ def recover_cluster(
             source_paths or (),
             confirm_findings,
             accepts_disclosure=accepts_disclosure,
+            branch_name=branch_name,
         )
     )
     print_restart_steps(node.config.name, report)

@@ -134,6 +134,8 @@ class RebuildCoordinator:
                 f"backup with `secagg coordinator copy-files`. If no copy exists: {LOSS_REMEDY}"
             ) from None
         await _gather_replies({name: request_confirmation(name) for name in other_names})
+        if plan.warning:
+            logger.warning("the cluster continues without a recovery, because %s", plan.warning)
         logger.info(
             "starting generation %d on %s from the entry %s",
             plan.generation,

@@ -2,20 +2,25 @@
 
 Invariant: while a minority of the disks is faulty, every generation that starts continues from an
 entry whose history includes every released entry. A faulty disk may return any subset of the
-entries that have ever existed. Only `recover` and `restore` may discard released entries.
+entries that have ever existed. Only `recover` and `restore` may discard released entries, and they
+do not take effect beside a disk with records that they have not read.
 A disk that cannot store is not faulty, and neither is one that its supervisor has verified.
 `contributing/rebuild.md` gives the argument, and `tests/cluster/rebuild_model.py` searches the
 schedules.
 """
 
+import dataclasses
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
+from secagg.cluster import recovery_review
+from secagg.cluster.recovery_review import RecordLocation
 from secagg.storage.ledger.chain import knows_recoveries, select_head
-from secagg.storage.ledger.entry import EntryHeader, EntryId
+from secagg.storage.ledger.entry import EntryHeader, EntryId, Review
 
 RANDOM_ID_BYTES = 12
 _GENERATION_BYTES = 8
@@ -30,6 +35,10 @@ LOSS_REMEDY = "Follow docs/operating/recover.md"
 _FORK_REMEDY = (
     "Stop a replica that has the history to keep, and run `secagg coordinator recover` there while "
     "the others run"
+)
+_REVIEW_REMEDY = (
+    "Stop a replica, and run `secagg coordinator recover` there while the others run. It keeps "
+    "them, unless --version discards them"
 )
 
 
@@ -64,6 +73,10 @@ class LedgerSummary(msgspec.Struct, frozen=True, kw_only=True):
     highest_id: EntryId | None = None
     """The highest entry of which the disk has a trace, intact or not."""
     acknowledgements: Acknowledgements = Acknowledgements()
+    newest_records: tuple[RecordLocation, ...] = ()
+    """The result of `summarize_records`."""
+    disk_nonce: bytes = b""
+    """It exists only in the supervisor's memory, and changes when that stores an entry."""
 
 
 @dataclass(frozen=True)
@@ -73,6 +86,8 @@ class RebuildPlan:
     recovery_ids: tuple[bytes, ...]
     members: tuple[str, ...]
     """The participants that store the start entry and form the new etcd cluster."""
+    warning: str | None = None
+    """Why an unused recovery does not take effect."""
 
 
 def get_majority_size(replica_count: int) -> int:
@@ -97,6 +112,13 @@ def summarize_headers(headers: Iterable[EntryHeader]) -> tuple[EntryHeader, ...]
     ordered = sorted((item for item in headers if item.has_state), key=lambda item: item.position)
     heads = {item.recovery_ids: item for item in ordered if not item.is_start}
     return (*heads.values(), *(item for item in ordered if item.is_start))
+
+
+def summarize_records(headers: Iterable[EntryHeader]) -> tuple[RecordLocation, ...]:
+    """The records of a recovery entry repeat earlier ones, and nobody was told of them."""
+    return recovery_review.list_newest_records(
+        header for header in headers if header.record_keys and not is_recovery_entry(header)
+    )
 
 
 def list_head_candidates(summary: LedgerSummary) -> list[EntryHeader]:
@@ -234,6 +256,46 @@ def has_enough_ledgers(summaries: Mapping[str, LedgerSummary], replica_count: in
     return len(summaries) == replica_count or ledger_count >= get_majority_size(replica_count)
 
 
+def has_enough_witnesses(
+    recovery: EntryHeader, summaries: Mapping[str, LedgerSummary], replica_count: int
+) -> bool:
+    """Like `has_enough_ledgers`, for an unused recovery.
+
+    A disk that is empty or a copy may have served another history since the command, unless the
+    command has read it in its present state.
+    """
+    nonces = recovery.review.disk_nonces if recovery.review else ()
+    witness_count = sum(
+        (item.has_ledger and not item.is_copy)
+        or item.disk_nonce in nonces
+        or recovery in item.headers
+        for item in summaries.values()
+    )
+    return len(summaries) == replica_count or witness_count >= get_majority_size(replica_count)
+
+
+def describe_unreviewed_records(
+    recovery: EntryHeader, summaries: Mapping[str, LedgerSummary]
+) -> str | None:
+    """Name what `recovery` would discard without its operator's knowledge, if anything."""
+    findings = [
+        f"{name} holds {recovery_review.describe_records(records)}"
+        for name, summary in sorted(summaries.items())
+        if (records := recovery_review.list_unreviewed_records(recovery, summary.newest_records))
+    ]
+    holders = ", ".join(sorted(name for name in summaries if recovery in summaries[name].headers))
+    cause = f"the `recover` or `restore` on {holders} has not seen all that it would discard"
+    return f"{cause}: {'; '.join(findings)}" if findings else None
+
+
+def omit_recovery(summary: LedgerSummary, recovery: EntryHeader) -> LedgerSummary:
+    """The command may have filled an empty disk, so its disk counts as lost, and joins later."""
+    if recovery not in summary.headers:
+        return summary
+    headers = tuple(header for header in summary.headers if header != recovery)
+    return replace(summary, headers=headers, has_ledger=False, can_store=False, is_verified=False)
+
+
 def has_lost_successor(
     head: EntryHeader, summary: LedgerSummary, summaries: Collection[LedgerSummary]
 ) -> bool:
@@ -297,6 +359,15 @@ def plan_rebuild(
     verified_names = list_verified_names(head, summaries)
     if not all(is_group_covered(item, summaries, verified_names, majority_size) for item in groups):
         return describe_wait("an absent member may hold later entries", ABSENCE_REMEDY)
+    if is_recovered and (warning := describe_unreviewed_records(head, summaries)):
+        # No generation has continued from it, so the others proceed as if they had started first.
+        others = {name: omit_recovery(summary, head) for name, summary in summaries.items()}
+        if isinstance(plan := plan_rebuild(replica_names, others), RebuildPlan):
+            return dataclasses.replace(plan, warning=warning)
+        return describe_wait(f"{warning}. The others cannot continue alone", _REVIEW_REMEDY)
+    if is_recovered and not has_enough_witnesses(head, summaries, len(replica_names)):
+        remedy = f"{ABSENCE_REMEDY}, or repeat `recover` or `restore` while the others run"
+        return describe_wait("an absent replica may hold a later history", remedy)
     if not (is_recovered or has_enough_ledgers(summaries, len(replica_names))):
         return describe_wait("an absent replica may hold a later history", ABSENCE_REMEDY)
     for name, summary in sorted(summaries.items()):
@@ -360,7 +431,12 @@ def is_superseded(summary: LedgerSummary, peer_headers: Iterable[EntryHeader]) -
     """Whether a peer follows a later recovery, which may have discarded this disk's versions."""
     head = select_head(summary.headers)
     return head is not None and any(
-        knows_recoveries(header, head) and not knows_recoveries(head, header)
+        knows_recoveries(header, head)
+        and not knows_recoveries(head, header)
+        and not (
+            is_recovery_entry(header)
+            and recovery_review.list_unreviewed_records(header, summary.newest_records)
+        )
         for header in peer_headers
     )
 
@@ -388,6 +464,7 @@ class RecoveryPlan:
     generation: int
     known_ids: tuple[bytes, ...]
     """The recovery entry has these IDs and a new one, so it outranks every source."""
+    review: Review
 
 
 def plan_recovery(own: LedgerSummary, others: Collection[LedgerSummary]) -> RecoveryPlan:
@@ -402,4 +479,9 @@ def plan_recovery(own: LedgerSummary, others: Collection[LedgerSummary]) -> Reco
     discarded = list_forked_entries(head, candidates) if head else []
     discarded_heads = summarize_headers(discarded)
     known_ids = merge_recovery_ids(header for item in summaries for header in item.headers)
-    return RecoveryPlan(head, discarded_heads, compute_next_generation(summaries), known_ids)
+    recoveries = set(filter(is_recovery_entry, headers))
+    review = recovery_review.create_review(
+        headers - recoveries, recoveries, (item.disk_nonce for item in others)
+    )
+    generation = compute_next_generation(summaries)
+    return RecoveryPlan(head, discarded_heads, generation, known_ids, review)

@@ -36,6 +36,7 @@ def commit_recovery_entry(
         offset=1,
         members=names,
         voters=names,
+        review=plan.review,
     )
     if new_chain:
         replace_released_store(node, [*new_chain, entry])

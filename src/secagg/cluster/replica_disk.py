@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import logging
+import secrets
 import threading
 from collections.abc import Collection, Sequence
 
@@ -10,10 +11,12 @@ from msgspec.structs import replace
 
 from secagg.cluster.disk_evidence import DiskEvidence
 from secagg.cluster.rebuild_rules import (
+    RANDOM_ID_BYTES,
     LedgerSummary,
     list_forked_entries,
     list_repeated_starts,
     summarize_headers,
+    summarize_records,
 )
 from secagg.cluster.recovery_token import RecoveryToken
 from secagg.configuration import NodeDirectory
@@ -38,6 +41,7 @@ def summarize_ledger(ledger: LedgerDirectory, headers: Collection[EntryHeader]) 
         # Both are written only after a whole chain.
         has_ledger=bool(released_id and headers) or any(header.is_start for header in headers),
         lost_id=released_id if is_lost else None,
+        newest_records=summarize_records(headers),
     )
 
 
@@ -57,6 +61,7 @@ class ReplicaDisk:
         self._rejections_path = directory.data_directory / "rejected-recoveries"
         self._headers: dict[EntryId, EntryHeader] = {}
         """The entries that were intact when they were last read."""
+        self._nonce = secrets.token_bytes(RANDOM_ID_BYTES)
         self._lock = threading.Lock()
 
     def create_summary(self, *, rereads_entries: bool = False) -> LedgerSummary:
@@ -70,7 +75,8 @@ class ReplicaDisk:
                     None, [*self.ledger.list_ids()[-1:], self.ledger.read_released()]
                 )
                 summary = self.evidence.add_findings(summary, confirmations)
-                summary = replace(summary, highest_id=max(known_ids, default=None))
+                highest_id = max(known_ids, default=None)
+                summary = replace(summary, highest_id=highest_id, disk_nonce=self._nonce)
                 self.rejected_ids = self._read_rejections()
             except OSError as error:
                 if error.errno != errno.EIO:  # Any other error says nothing about the data.
@@ -114,6 +120,7 @@ class ReplicaDisk:
     def write_entries(self, entries: Sequence[Entry]) -> None:
         """Skip the entries that the last summary found intact."""
         with self._lock:
+            self._nonce = secrets.token_bytes(RANDOM_ID_BYTES)
             self.ledger.write_entries(item for item in entries if item.id not in self._headers)
             self._headers.update((item.id, item.header) for item in entries)
             self.evidence.record_starts(item.header for item in entries if item.header.is_start)

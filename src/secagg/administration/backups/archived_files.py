@@ -27,6 +27,7 @@ from secagg.storage.archive.groups import (
     map_blob_versions,
     select_movable_groups,
 )
+from secagg.storage.archive.read_back import ReadBack, read_back_versions
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 
@@ -110,6 +111,18 @@ async def confirm_archived_groups(
         if not lost_blobs:
             groups.append(group)
     return create_ranges(groups)
+
+
+async def read_back_manifests(
+    node: NodeDirectory, job: str, manifests: Iterable[Manifest], timeout_seconds: float | None
+) -> ReadBack:
+    """One intact copy of each file suffices, because the replicas repair the other buckets."""
+    blobs = map_blob_versions(manifests)
+    try:
+        buckets = await BucketLoader(node).load_buckets(is_read_only=True)
+    except ConfigurationError:
+        return ReadBack(unread_versions=set(blobs.values()))
+    return await read_back_versions(buckets, job, blobs, timeout_seconds)
 
 
 async def recall_blobs(

@@ -126,8 +126,13 @@ def _verify_job(
         chain.verify_frozen_part(previous, manifest)
     lost_frozen_blobs = {item.frozen for item in manifests} - {None, *blobs}
     lost_models.update(item.version for item in manifests if item.frozen in lost_frozen_blobs)
-    base = index.signed_base if version == index.head_version else None
-    verify_base(index.authority_key, base, index.head_digest)
+    base, head_digest = (
+        index.signed_base if version == index.head_version else None,
+        index.head_digest,
+    )
+    if version + 1 < len(items):  # The discarded successor names the base that followed `version`.
+        base, head_digest = items[version + 1].manifest.signed_base, items[version].digest
+    verify_base(index.authority_key, base, head_digest)
     base_blobs = list(filter(None, [base.model, base.frozen])) if base else []
     blobs += (blob for blob in base_blobs if backup.read_blob(blob) is not None)
     damage = _describe_damage(backup, lost_models, lost_certificates | unverified_versions)

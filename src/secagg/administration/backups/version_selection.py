@@ -43,11 +43,15 @@ def describe_versions(versions: Mapping[str, int], prefix: str = "version ") -> 
     )
 
 
+def map_requested_versions(requested: RequestedVersions) -> dict[str, int]:
+    return {DEFAULT_JOB: requested} if isinstance(requested, int) else dict(requested or {})
+
+
 def select_versions(
     requested: RequestedVersions, head_versions: Mapping[str, int], source: Path
 ) -> dict[str, int]:
     """Return a version for each job of `head_versions`."""
-    versions = {DEFAULT_JOB: requested} if isinstance(requested, int) else dict(requested or {})
+    versions = map_requested_versions(requested)
     for job, version in versions.items():
         if job not in head_versions:
             raise ConfigurationError(

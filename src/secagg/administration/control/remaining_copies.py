@@ -2,14 +2,20 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.failover import RETRY_DELAY_SECONDS, request_all
 from secagg.concurrency import run_until_first_returns
 from secagg.errors import ConfigurationError, SecaggError
+from secagg.protocol.archive import list_archived_versions
 from secagg.protocol.jobs import format_job_suffix
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.storage_status import RepairStatus
 from secagg.storage.history import format_versions
+
+_READ_BACK_FRACTION = 0.2
+"""Of the command's timeout. For this long, each replica rereads files of the buckets."""
 
 
 def list_unconfirmed_files(head_version: int, statuses: list[RepairStatus]) -> list[str]:
@@ -38,6 +44,18 @@ async def check_remaining_copies(client: ClusterClient, name: str) -> bool:
     return has_answer
 
 
+async def _check_archive(
+    client: ClusterClient, endpoint: Endpoint, status: RepairStatus
+) -> RepairStatus:
+    """Count each archived version as incomplete, unless the replica can find its files now."""
+    if status.archive is None or not status.archive.archived_groups:
+        return status
+    held = await client.list_held_versions(endpoint, _READ_BACK_FRACTION * client.timeout_seconds)
+    absent = set(list_archived_versions(status.archive.archived_groups)).difference(held)
+    versions = absent.union(status.incomplete_versions, status.archive.lost_versions)
+    return replace(status, incomplete_versions=tuple(sorted(versions)))
+
+
 async def _check_job_copies(client: ClusterClient, name: str, job_names: set[str]) -> bool:
     """Check the job of `client`, and add the jobs that the replicas know to `job_names`."""
     endpoints = client.directory.config.endpoints
@@ -55,8 +73,8 @@ async def _check_job_copies(client: ClusterClient, name: str, job_names: set[str
                     heads[endpoint.name] = head.manifest.version
                 if endpoint.name != name:
                     storage = await client.get_storage_status(endpoint)
-                    statuses[endpoint.name] = storage.repair
                     job_names.update(storage.job_names)
+                    statuses[endpoint.name] = await _check_archive(client, endpoint, storage.repair)
             except SecaggError:
                 statuses.pop(endpoint.name, None)
             await asyncio.sleep(RETRY_DELAY_SECONDS)

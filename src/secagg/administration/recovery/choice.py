@@ -7,19 +7,20 @@ candidate, and the sources' heads are then compared by their versions and comman
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
-from functools import cached_property
+from dataclasses import dataclass, field
 
-from secagg.administration.backups.chain_copy import AUDIT_PREFIX
 from secagg.administration.backups.losses import (
-    ReadEntry,
-    delete_discarded_records,
-    derive_lost_records,
     describe_gaps,
     describe_lost_successor,
 )
-from secagg.administration.backups.version_selection import NO_VERSION, describe_versions
-from secagg.administration.recovery.discarded_versions import is_version_discarded
+from secagg.administration.backups.version_selection import describe_versions
+from secagg.administration.recovery.branches import BranchRequest, get_branch_name, select_branch
+from secagg.administration.recovery.discarded_versions import DiscardVersions
+from secagg.administration.recovery.source_history import (
+    SourceHistory,
+    count_versions,
+    read_source_history,
+)
 from secagg.administration.recovery.sources import EntryPool, Survey, read_disk_states
 from secagg.cluster.rebuild_rules import (
     LedgerSummary,
@@ -27,91 +28,17 @@ from secagg.cluster.rebuild_rules import (
     list_head_candidates,
     list_rejected_entries,
     plan_recovery,
+    summarize_headers,
 )
-from secagg.configuration import Genesis, NodeDirectory
+from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
-from secagg.protocol import wire
 from secagg.protocol.jobs import format_job_suffix
-from secagg.protocol.operations import AuditRecord
-from secagg.protocol.rounds.state import (
-    ClusterState,
-    FederationState,
-    get_roster_key,
-    get_version_key,
-)
-from secagg.protocol.rounds.upgrade import upgrade_state
-from secagg.storage.ledger.chain import Chain, knows_recoveries, select_head
+from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
+from secagg.storage.ledger.chain import knows_recoveries, select_head
 from secagg.storage.ledger.directory import open_node_ledger
-from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
-from secagg.storage.ledger.genesis import create_genesis_entry
-from secagg.storage.ledger.index import RecordIndex, read_records
-from secagg.storage.ledger.job_states import read_job_states
+from secagg.storage.ledger.entry import EntryHeader, EntryId
 
 _OWN_NAME = "this disk"
-
-
-@dataclass(frozen=True)
-class SourceHistory:
-    """A head, the surviving records of its chain, and a way to read that chain's entries."""
-
-    head: Entry
-    chain: Chain
-    records: dict[str, bytes]
-    read_entry: ReadEntry
-    states: Mapping[str, ClusterState]
-    """By job. It lacks a job of `federation.job_names` if no source has any entry of that job."""
-
-    @cached_property
-    def federation(self) -> FederationState:
-        return upgrade_state(self.head.state).state
-
-    @cached_property
-    def versions(self) -> dict[str, int]:
-        return {job: state.head_manifest.version for job, state in self.states.items()}
-
-    @property
-    def version_count(self) -> int:
-        return _count_versions(self.states)
-
-    @cached_property
-    def commands(self) -> dict[tuple[int, float], AuditRecord]:
-        """By sequence number and time, which no change of the format alters."""
-        values = (item for key, item in self.records.items() if key.startswith(AUDIT_PREFIX))
-        records = (wire.decode(value, AuditRecord) for value in values)
-        return {(record.sequence_number, record.time): record for record in records}
-
-    def list_commands_beyond(self, other: "SourceHistory") -> list[AuditRecord]:
-        return [record for key, record in self.commands.items() if key not in other.commands]
-
-    def find_missing_head(self, states: Mapping[str, ClusterState]) -> ClusterState | None:
-        """Return the first of `states` whose head version this history lacks.
-
-        A manifest that a gap has lost counts as equal, because the gap is reported anyway.
-        """
-        for job, state in states.items():
-            version = state.head_manifest.version
-            manifest = self.records.get(get_version_key(version, job), state.head)
-            if version > self.versions.get(job, NO_VERSION) or manifest != state.head:
-                return state
-        return None
-
-    def can_replace(self, other: "SourceHistory") -> bool:
-        """Whether this extends `other` by commands, or by versions that it has not discarded."""
-        if self.find_missing_head(other.states):
-            return False
-        if self.versions == other.versions:
-            return self.commands.keys() > other.commands.keys()
-        commands = other.list_commands_beyond(self)
-        return not any(
-            is_version_discarded(record, other_version + 1, job)
-            for job, version in self.versions.items()
-            if version > (other_version := other.versions.get(job, NO_VERSION))
-            for record in commands
-        )
-
-
-def _count_versions(states: Mapping[str, ClusterState]) -> int:
-    return sum(state.head_manifest.version + 1 for state in states.values())
 
 
 @dataclass(frozen=True)
@@ -121,27 +48,8 @@ class Choice:
     """One sentence for each thing that a source has or names, and that `history` lacks."""
     signed_revocations: tuple[bytes, ...]
     """Those of every source, which no choice may undo."""
-
-
-def read_genesis(node: NodeDirectory) -> Genesis:
-    return wire.decode(node.genesis_path.read_bytes(), Genesis)
-
-
-def read_source_history(
-    node: NodeDirectory, head: Entry, chain: Chain, read_entry: ReadEntry
-) -> SourceHistory:
-    records = dict(read_records(RecordIndex(chain.headers).list_locations(), read_entry))
-    states = read_job_states(head, chain.headers, read_entry)
-    if chain.gaps:
-        genesis_entry = create_genesis_entry(read_genesis(node), ())
-        deleted_keys = {key for header in chain.headers for key in header.deleted_keys}
-        derived = genesis_entry.records | derive_lost_records(head, chain, read_entry)
-        records = {key: item for key, item in derived.items() if key not in deleted_keys} | records
-        for job, state in states.items():
-            records[get_version_key(state.head_manifest.version, job)] = state.head
-            records[get_roster_key(state.roster.digest)] = wire.encode(state.roster)
-            delete_discarded_records(records, state)
-    return SourceHistory(head, chain, records, read_entry, states)
+    spending_records: Mapping[str, bytes] = field(default_factory=dict)
+    """The privacy spending that only the other histories have, which no choice may undo either."""
 
 
 async def choose_history(
@@ -150,6 +58,7 @@ async def choose_history(
     survey: Survey,
     offered_summaries: Mapping[str, LedgerSummary],
     file_ids: Sequence[EntryId],
+    request: BranchRequest,
 ) -> Choice:
     """The keys of `offered_summaries` are paths. `file_ids` are those of all entry files."""
 
@@ -178,7 +87,15 @@ async def choose_history(
         ):
             histories[name] = await load_history(head)
     chosen = _select_longest(highest, histories, offered_summaries.keys())
-    _require_own_history(node, chosen)
+    if request.is_return(chosen):
+        forks = open_node_ledger(node).forks.read_headers().values()
+        heads = {*summarize_headers(forks), *(request.offered_heads or ())}
+        heads.update(header for summary in summaries.values() for header in summary.headers)
+        heads -= rejected
+        branches = [await load_history(header) for header in heads if not header.is_start]
+        chosen = select_branch(request, chosen, branches)
+    if request.name is None:
+        _require_own_history(node, chosen)
 
     losses = describe_gaps(chosen.head, chosen.chain, chosen.records, pool.read_entry)
     # A file name and the file `released` each outlast damage to an entry's content.
@@ -196,7 +113,13 @@ async def choose_history(
     revocations = (
         item for other in histories.values() for item in other.federation.signed_revocations
     )
-    return Choice(chosen, losses, tuple(revocations))
+    spending_records = {
+        key: value
+        for other in histories.values()
+        for key, value in other.records.items()
+        if key.startswith(SPENDING_KEY_PREFIX) and key not in chosen.records
+    }
+    return Choice(chosen, losses, tuple(revocations), spending_records)
 
 
 def _select_longest(
@@ -227,9 +150,10 @@ def _describe_surplus(name: str, other: SourceHistory, chosen: SourceHistory) ->
         return (
             f"{subject} has versions up to version {state.head_manifest.version}"
             f"{format_job_suffix(state.job)} of a branch that this recovery "
-            "does not continue. `secagg restore` with a backup of that branch returns to them."
+            f"does not continue. `--branch {get_branch_name(other)}` continues that one instead."
         )
-    if command_count := len(other.list_commands_beyond(chosen)):
+    commands = other.list_commands_beyond(chosen)
+    if command_count := sum(item.command != DiscardVersions.__name__ for item in commands):
         return (
             f"{subject} has {command_count} command(s) of a branch that this recovery does not "
             "continue. Check `secagg settings show` afterwards, and repeat them."
@@ -249,7 +173,7 @@ def _require_own_history(node: NodeDirectory, chosen: SourceHistory) -> None:
     if released.header.chain_tip in {header.id for header in chosen.chain.headers}:
         return
     states = read_disk_states(ledger, released)
-    is_longer = chosen.version_count > _count_versions(states)
+    is_longer = chosen.version_count > count_versions(states)
     if not chosen.find_missing_head(states) and (chosen.chain.gaps or is_longer):
         return
     versions = describe_versions({job: item.head_manifest.version for job, item in states.items()})

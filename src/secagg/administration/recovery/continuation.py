@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from secagg.administration.backups.version_selection import (
     select_versions,
 )
 from secagg.administration.queries.client import EncodedManifest
+from secagg.administration.recovery import kept_commands
 from secagg.administration.recovery.choice import (
     Choice,
 )
@@ -37,10 +38,12 @@ from secagg.protocol.rounds.state import (
     FederationState,
     get_version_key,
 )
+from secagg.protocol.signed_base import SignedBase
 from secagg.storage.archive.groups import select_movable_groups
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import create_directory
 from secagg.storage.history import read_intact_blob, read_model
+from secagg.storage.ledger.entry import Entry
 from secagg.transport.client import HttpClient
 
 _BLOB_TIMEOUT_SECONDS = 600.0
@@ -55,6 +58,8 @@ class JobContinuation:
     items: Sequence[EncodedManifest]
     """The manifests that remain."""
     deleted_keys: Sequence[str]
+    losses: Sequence[str]
+    """One sentence for each revert or replacement that does not stay in force."""
 
 
 @dataclass(frozen=True)
@@ -65,15 +70,26 @@ class Continuation:
     """The jobs that remain. Their states have equal values in the federation's fields."""
     deleted_keys: Sequence[str]
 
+    @property
+    def losses(self) -> list[str]:
+        return [loss for item in self.jobs.values() for loss in item.losses]
+
 
 def open_job_blobs(node: NodeDirectory, job: str) -> BlobStore:
     return BlobStore(node.get_job_directory(job) / "blobs")
 
 
 async def prepare_continuation(
-    node: NodeDirectory, choice: Choice, requested: RequestedVersions, survey: Survey
+    node: NodeDirectory,
+    choice: Choice,
+    requested: RequestedVersions,
+    survey: Survey,
+    iterate_entries: Callable[[], Iterable[Entry]],
 ) -> Continuation:
-    """Refuse unless every job that is not discarded can continue. This writes only blobs."""
+    """Refuse unless every job that is not discarded can continue. This writes only blobs.
+
+    `iterate_entries` yields the entries that have committed the history's records, newest first.
+    """
     source = choice.history
     head_versions = dict.fromkeys(source.federation.job_names, 0) | source.versions
     versions = select_versions(requested, head_versions, node.data_directory)
@@ -96,7 +112,9 @@ async def prepare_continuation(
             prefix = get_job_key(job, "secagg/")
             deleted_keys += (key for key in source.records if key.startswith(prefix))
         else:
-            jobs[job] = await _prepare_job(node, choice, survey, federation, job, version)
+            jobs[job] = await _prepare_job(
+                node, choice, survey, federation, job, version, iterate_entries()
+            )
             deleted_keys += jobs[job].deleted_keys
     return Continuation(versions, jobs, deleted_keys)
 
@@ -121,6 +139,7 @@ async def _prepare_job(
     federation: FederationState,
     job: str,
     version: int,
+    entries: Iterable[Entry],
 ) -> JobContinuation:
     source = choice.history
     head_version = source.versions.get(job, NO_VERSION)
@@ -137,6 +156,7 @@ async def _prepare_job(
     create_directory(node.get_job_directory(job))
     blobs, state = open_job_blobs(node, job), source.states[job].adopt_federation(federation)
     deleted_keys: list[str] = []
+    losses: list[str] = []
     archived_groups = select_movable_groups(state.archived_groups, version)
     # These versions become recent again, so they leave the archive.
     recalled = [
@@ -149,8 +169,23 @@ async def _prepare_job(
     if version < head_version:
         certificates = [item.manifest.evidence for item in items[version:][:2]]
         await _fetch_blobs(node, survey, job, certificates)
+        kept_state = kept_commands.find_kept_state(entries, job, items[version].data)
+        kept_base = kept_commands.find_kept_base(items, version, kept_state)
+        losses = kept_commands.describe_discarded_bases(items, version, state.signed_base, job)
+        if kept_base and not await _load_base(node, survey, job, kept_base, items):
+            losses.append(
+                f"No source has the files of the {kept_base.description}{format_job_suffix(job)}, "
+                f"which followed version {version}. Repeat that command before `secagg resume`."
+            )
+            kept_base = None
         state, deleted_keys = discard_later_versions(
-            state, source.records, items, version, lambda blob: read_intact_blob(blobs, blob)
+            state,
+            source.records,
+            items,
+            version,
+            lambda blob: read_intact_blob(blobs, blob),
+            kept_base,
+            kept_commands.select_kept_tags(state, version, kept_state),
         )
     state = replace(state, archived_groups=archived_groups)
     head = items[version].manifest
@@ -165,7 +200,24 @@ async def _prepare_job(
             "backup with --from"
         )
     _prepare_head(node, manifests, state)
-    return JobContinuation(state, items[: version + 1], deleted_keys)
+    return JobContinuation(state, items[: version + 1], deleted_keys, losses)
+
+
+async def _load_base(
+    node: NodeDirectory,
+    survey: Survey,
+    job: str,
+    base: SignedBase,
+    items: Sequence[EncodedManifest],
+) -> bool:
+    """Return whether this disk now has the files of `base`. A revert's model can be rebuilt."""
+    blobs = open_job_blobs(node, job)
+    await _fetch_blobs(node, survey, job, [base.model, base.frozen])
+    if base.source_version is not None and read_intact_blob(blobs, base.model) is None:
+        model = read_model(blobs, [item.manifest for item in items[: base.source_version + 1]])
+        if model is not None and wire.compute_digest(model) == base.model_digest:
+            blobs.write_known_blob(base.model, model)
+    return all(read_intact_blob(blobs, blob) for blob in (base.model, base.frozen) if blob)
 
 
 async def _fetch_blobs(

@@ -5,41 +5,37 @@ recovery entry, whose new recovery ID outranks every other entry. The next rebui
 """
 
 import asyncio
-import contextlib
 import secrets
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from secagg.administration.backups.archived_files import (
-    collect_released_blobs,
-    list_archived_manifests,
-    uses_archive,
-)
-from secagg.administration.backups.blob_copy import copy_missing_blobs
 from secagg.administration.backups.version_selection import (
     RequestedVersions,
-    select_versions,
+    map_requested_versions,
 )
 from secagg.administration.provisioning.launcher import validate_node
 from secagg.administration.queries.client import EncodedManifest
+from secagg.administration.recovery.branches import BranchRequest
 from secagg.administration.recovery.choice import (
     Choice,
-    SourceHistory,
     choose_history,
-    read_source_history,
 )
 from secagg.administration.recovery.continuation import (
     Continuation,
+    JobContinuation,
     open_job_blobs,
     prepare_continuation,
 )
 from secagg.administration.recovery.discarded_versions import DiscardVersions
+from secagg.administration.recovery.offered_files import copy_offered_files
+from secagg.administration.recovery.source_history import SourceHistory, read_source_history
 from secagg.administration.recovery.sources import (
     Survey,
+    is_forks_directory,
     open_entry_pool,
     open_offered_ledger,
     summarize_source,
@@ -60,15 +56,15 @@ from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol import wire
-from secagg.protocol.archive import GroupRanges, is_version_archived, list_archived_versions
+from secagg.protocol.archive import is_version_archived
 from secagg.protocol.jobs import DEFAULT_JOB
-from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.rounds.state import (
     get_version_key,
 )
 from secagg.protocol.rounds.upgrade import upgrade_state
-from secagg.storage.archive.groups import select_movable_groups
+from secagg.storage.archive.groups import list_released_blobs
+from secagg.storage.archive.read_back import ReadBack
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import create_directory
 from secagg.storage.history import is_snapshot, list_stored_blobs, read_intact_blob
@@ -83,13 +79,15 @@ class RestoreReport:
     heads: Mapping[str, EncodedManifest]
     """The version from which each job continues."""
     replaced_path: Path | None
-    """Where the entries of a discarded branch will be, if this disk has any."""
+    """The value of `--from` that returns to the discarded versions, if there are any."""
     unreachable_names: Sequence[str]
     incomplete_versions: Mapping[str, Sequence[int]]
     """By job, the versions of which the replica lacks a file."""
     backup_damage: Sequence[str] = ()
     archived_versions: Mapping[str, Sequence[int]] = field(default_factory=dict)
-    """By job, the versions that need the buckets."""
+    """By job, the versions that the command has read back from the buckets."""
+    unread_versions: Mapping[str, Sequence[int]] = field(default_factory=dict)
+    """By job, the other versions that need the buckets."""
 
     @property
     def head(self) -> EncodedManifest:
@@ -121,6 +119,7 @@ async def recover_from_disk(
     confirm: Callable[[Findings], None] = lambda findings: None,
     *,
     accepts_disclosure: bool = False,
+    branch_name: str | None = None,
 ) -> RestoreReport:
     """Continue from the newest entry of this stopped replica, its running peers and `source_paths`.
 
@@ -138,15 +137,16 @@ async def recover_from_disk(
             summaries[str(path)] = summarize_source(path, ledger)
             _check_federation(node, path, ledger, summaries[str(path)])
         file_ids = [key for item in (open_node_ledger(node), *offered) for key in item.list_ids()]
+        request = _create_branch_request(version, branch_name, survey, summaries)
         async with open_entry_pool(node, offered, survey) as pool:
-            choice = await choose_history(node, pool, survey, summaries, file_ids)
-            source, losses = choice.history, choice.losses
+            choice = await choose_history(node, pool, survey, summaries, file_ids, request)
+            source = choice.history
             other_summaries = [*survey.peer_summaries.values(), *summaries.values()]
-            archived = _list_archived_manifests(node, source, version) if source_paths else {}
-            for path in source_paths:
-                with contextlib.suppress(ConfigurationError):  # It may hold only entries.
-                    copy_missing_blobs(path, node, archived_manifests=archived)
-            continuation = await prepare_continuation(node, choice, version, survey)
+            read_backs = await copy_offered_files(node, source, version, source_paths)
+            continuation = await prepare_continuation(
+                node, choice, version, survey, source.iterate_entries
+            )
+            losses = [*choice.losses, *continuation.losses]
             discards = [
                 DiscardVersions(kept_version, source.versions.get(job), accepts_disclosure, job)
                 for job, kept_version in continuation.versions.items()
@@ -158,7 +158,7 @@ async def recover_from_disk(
                     discard.require_acceptance(node.config, kept.state.signed_policy, roster or b"")
             confirm(Findings(continuation.versions, discards, losses, survey.unreachable_names))
             return await _commit_recovery(
-                node, source, continuation, survey, other_summaries, discards
+                node, choice, continuation, survey, other_summaries, discards, read_backs
             )
 
 
@@ -166,37 +166,40 @@ async def install_chain(
     node: NodeDirectory,
     entries: Sequence[Entry],
     survey: Survey,
-    version: RequestedVersions = None,
-    discards: Sequence[DiscardVersions] = (),
+    version: RequestedVersions,
+    discards: Sequence[DiscardVersions],
+    iterate_entries: Callable[[], Iterable[Entry]],
 ) -> RestoreReport:
     """Continue from the last of `entries`, which hold its chain, even if a disk has later ones.
 
-    The caller must lock the stopped replica, must have copied the blobs, and must have checked
-    the acceptance of `discards`.
+    The caller must lock the stopped replica, must have copied or read back the blobs, and must have
+    checked the acceptance of `discards`. `iterate_entries` yields the original chain, newest first.
     """
     entries_by_id = {entry.id: entry for entry in entries}
     chain = trace_chain(
         entries[-1].header, {key: item.header for key, item in entries_by_id.items()}
     )
     source = read_source_history(node, entries[-1], chain, entries_by_id.get)
-    continuation = await prepare_continuation(node, Choice(source, [], ()), version, survey)
-    summaries = [LedgerSummary(headers=(source.head.header,)), *survey.peer_summaries.values()]
-    return await _commit_recovery(node, source, continuation, survey, summaries, discards)
+    choice = Choice(source, [], ())
+    continuation = await prepare_continuation(node, choice, version, survey, iterate_entries)
+    summaries = survey.peer_summaries.values()
+    return await _commit_recovery(node, choice, continuation, survey, summaries, discards, {})
 
 
-def _list_archived_manifests(
-    node: NodeDirectory, source: SourceHistory, requested: RequestedVersions
-) -> dict[str, list[Manifest]]:
-    """Return the versions that stay in the buckets after the recovery, by job."""
-    head_versions = dict.fromkeys(source.federation.job_names, 0) | source.versions
-    versions = select_versions(requested, head_versions, node.data_directory)
-    return {
-        job: list_archived_manifests(
-            source.records, job, select_movable_groups(state.archived_groups, versions[job])
-        )
-        for job, state in source.states.items()
-        if uses_archive(node, state.adopt_federation(source.federation))
-    }
+def _create_branch_request(
+    version: RequestedVersions,
+    branch_name: str | None,
+    survey: Survey,
+    summaries: dict[str, LedgerSummary],
+) -> BranchRequest:
+    """Move the `forks` directories out of `summaries`, unless they are the only sources."""
+    paths = [path for path in summaries if is_forks_directory(Path(path))]
+    others = [summary for path, summary in summaries.items() if path not in paths]
+    others += [survey.own_summary, *survey.peer_summaries.values()]
+    heads = None
+    if paths and any(summary.headers for summary in others):
+        heads = [header for path in paths for header in summaries.pop(path).headers]
+    return BranchRequest(map_requested_versions(version), branch_name, heads)
 
 
 def _check_federation(
@@ -261,34 +264,43 @@ def _create_content(
     )
 
 
-def _list_incomplete_versions(
-    blobs: BlobStore, items: Sequence[EncodedManifest], archived_groups: GroupRanges
-) -> list[int]:
-    manifests = [item.manifest for item in items]
-    released = collect_released_blobs(
-        item for item in manifests if is_version_archived(archived_groups, item.version)
-    )
-    return [
-        manifest.version
-        for manifest in manifests
-        if not all(
-            blob in released or blobs.has_blob(blob)
-            for blob in list_stored_blobs(manifest, is_whole=is_snapshot(manifest))
-        )
-    ]
+def _locate_versions(
+    blobs: BlobStore, job: JobContinuation, read_back: ReadBack
+) -> tuple[list[int], list[int], list[int]]:
+    """Return the incomplete versions, those read from the buckets, and the unread archived ones."""
+    incomplete, archived, unread = list[int](), list[int](), list[int]()
+    for manifest in (item.manifest for item in job.items):
+        version = manifest.version
+        stored = list_stored_blobs(manifest, is_whole=is_snapshot(manifest))
+        absent = {blob for blob in stored if not blobs.has_blob(blob)}
+        if is_version_archived(job.state.archived_groups, version):
+            if absent and version in read_back.unread_versions:
+                unread.append(version)
+            elif (
+                version not in read_back.lost_versions and version not in read_back.unread_versions
+            ):
+                archived.append(version)
+            if version not in read_back.lost_versions:
+                absent.difference_update(list_released_blobs(manifest))
+        if absent:
+            incomplete.append(version)
+    return incomplete, archived, unread
 
 
 async def _commit_recovery(
     node: NodeDirectory,
-    source: SourceHistory,
+    choice: Choice,
     continuation: Continuation,
     survey: Survey,
     other_summaries: Collection[LedgerSummary],
     discards: Sequence[DiscardVersions],
+    read_backs: Mapping[str, ReadBack],
 ) -> RestoreReport:
-    ledger = open_node_ledger(node)
-    plan = plan_recovery(survey.own_summary, other_summaries)
+    ledger, source = open_node_ledger(node), choice.history
+    source_summary = LedgerSummary(headers=(source.head.header,))
+    plan = plan_recovery(survey.own_summary, [source_summary, *other_summaries])
     content = _create_content(node, continuation, discards, len(plan.known_ids) + 1)
+    content = replace(content, records={**choice.spending_records, **content.records})
     revocations = continuation.jobs[DEFAULT_JOB].state.signed_revocations
     await load_revocations(node).add_entries(revocations)  # For etcd's start.
     new_chain: list[Entry] = []
@@ -297,23 +309,23 @@ async def _commit_recovery(
     tip_id = new_chain[-1].id if new_chain else await asyncio.to_thread(_write_chain, node, source)
     commit_recovery_entry(node, plan, replace(content, previous=tip_id), new_chain)
     delete_copy_record(node)
-    has_other_branch = source.find_missing_head(survey.states.get(node.config.name, {}))
+    own_states = survey.states.get(node.config.name, {})
+    has_other_branch = source.find_missing_head(own_states) or any(
+        item.head_manifest.version > continuation.versions[job] for job, item in own_states.items()
+    )
+    locations = {
+        job: _locate_versions(open_job_blobs(node, job), item, read_backs.get(job, ReadBack()))
+        for job, item in continuation.jobs.items()
+    }
+    incomplete, archived, unread = (
+        {job: lists[index] for job, lists in locations.items() if lists[index]}
+        for index in range(3)
+    )
     return RestoreReport(
         {job: item.items[-1] for job, item in continuation.jobs.items()},
         ledger.forks.path if has_other_branch else None,
         survey.unreachable_names,
-        {
-            job: versions
-            for job, item in continuation.jobs.items()
-            if (
-                versions := _list_incomplete_versions(
-                    open_job_blobs(node, job), item.items, item.state.archived_groups
-                )
-            )
-        },
-        archived_versions={
-            job: list_archived_versions(item.state.archived_groups)
-            for job, item in continuation.jobs.items()
-            if item.state.archived_groups
-        },
+        incomplete,
+        archived_versions=archived,
+        unread_versions=unread,
     )

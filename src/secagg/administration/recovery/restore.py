@@ -6,7 +6,7 @@ step, which `recover` shares, takes effect, so a command that refuses or is kill
 
 import contextlib
 import shutil
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from dataclasses import replace as replace_fields
 from pathlib import Path
@@ -34,14 +34,15 @@ from secagg.administration.backups.version_selection import (
 )
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.queries.client import EncodedManifest
-from secagg.administration.recovery.choice import read_genesis
 from secagg.administration.recovery.continuation import open_job_blobs
 from secagg.administration.recovery.discarded_versions import DiscardVersions
+from secagg.administration.recovery.kept_commands import describe_discarded_bases
 from secagg.administration.recovery.recover import (
     RestoreReport,
     check_replica,
     install_chain,
 )
+from secagg.administration.recovery.source_history import read_genesis
 from secagg.administration.recovery.sources import Survey, survey_replicas
 from secagg.cluster.data_replacement import (
     finish_replacement,
@@ -73,6 +74,9 @@ class RestorePlan:
     """Sentences that name the damaged files, and what they cost."""
     later_data: str | None
     """Describes what the replica's own disk has beyond the backup, and `recover` would keep."""
+    discarded_commands: Sequence[str]
+    """Sentences that name the reverts and replacements of the discarded versions."""
+    unreachable_names: Sequence[str]
 
 
 def open_backup(path: Path, sources: Sequence[Path], node: NodeDirectory | None = None) -> Backup:
@@ -137,7 +141,11 @@ async def restore_backup(
                 index.job_indexes[discard.job].signed_policy or genesis.signed_policy,
                 next(filter(None, rosters), genesis.signed_roster),
             )
-        confirm_plan(RestorePlan(damage := list_damage(verified_jobs), later_data))
+        damage, commands = (
+            list_damage(verified_jobs),
+            _describe_bases(index, verified_jobs, versions),
+        )
+        confirm_plan(RestorePlan(damage, later_data, commands, survey.unreachable_names))
         archived_groups = {
             job: await _confirm_archive(backup.select_job(job), verified, versions[job], node)
             for job, verified in verified_jobs.items()
@@ -152,8 +160,34 @@ async def restore_backup(
                 report_progress,
             )
         entries = _create_entries(index, verified_jobs, archived_groups, node, genesis)
-        report = await install_chain(node, entries, survey, versions, discards)
+        report = await install_chain(
+            node,
+            entries,
+            survey,
+            versions,
+            discards,
+            lambda: _iterate_entries(backup, verified_jobs[DEFAULT_JOB].history.head),
+        )
     return replace_fields(report, backup_damage=damage)
+
+
+def _iterate_entries(backup: Backup, entry: Entry | None) -> Iterator[Entry]:
+    while entry is not None:
+        yield entry
+        entry = backup.read_entry(entry.previous) if entry.previous else None
+
+
+def _describe_bases(
+    index: BackupIndex, verified_jobs: Mapping[str, VerifiedBackup], versions: Mapping[str, int]
+) -> list[str]:
+    return [
+        sentence
+        for job, item in verified_jobs.items()
+        if versions[job] < index.head_versions[job]
+        for sentence in describe_discarded_bases(
+            item.history.manifests, versions[job], index.job_indexes[job].signed_base, job
+        )
+    ]
 
 
 def _describe_lost_head(

@@ -122,8 +122,16 @@ async def survey_replicas(node: NodeDirectory) -> Survey:
     return Survey(own_summary, summaries, states, sorted(set(names) - reports.keys()))
 
 
+def is_forks_directory(path: Path) -> bool:
+    """To offer one is to ask for a discarded history. `--version N` leaves that in the chain."""
+    ledger = LedgerDirectory(path.resolve().parent)
+    return path.resolve() == ledger.forks.path and (path.is_dir() or bool(ledger.list_ids()))
+
+
 def open_offered_ledger(path: Path) -> LedgerDirectory:
     """`path` is a backup, a node directory, a data directory or a directory of entry files."""
+    if is_forks_directory(path):
+        return LedgerDirectory(path)
     candidates = (path / "ledger", NodeDirectory(path).ledger_directory, path)
     ledgers = (LedgerDirectory(item) for item in candidates)
     if (ledger := next((item for item in ledgers if item.list_ids()), None)) is None:

@@ -24,6 +24,7 @@ from secagg.protocol.rounds.state import (
 )
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
+from secagg.protocol.tags import Tag
 
 
 def _advance_counter(value: int, recovery_count: int) -> int:
@@ -116,6 +117,8 @@ def discard_later_versions(
     items: Sequence[EncodedManifest],
     version: int,
     read_blob: Callable[[wire.BlobRef], bytes | None],
+    signed_base: SignedBase | None,
+    tags: dict[str, Tag],
 ) -> tuple[ClusterState, list[str]]:
     """Return the state whose head is `version`, and the keys of the records to delete."""
     job, later_versions = state.job, range(version + 1, state.head_manifest.version + 1)
@@ -130,12 +133,12 @@ def discard_later_versions(
         ),
     ]
     membership = (state.signed_policy, state.roster)
-    earlier_state = create_state(items, version, read_blob, membership, state.settings)
+    earlier_state = create_state(items, version, read_blob, membership, state.settings, signed_base)
     state = replace(
         earlier_state.adopt_federation(state),
         job=job,
         is_archived=state.is_archived,
-        tags={name: tag for name, tag in state.tags.items() if tag.version <= version},
+        tags=tags,
         attempt_count=state.attempt_count,
         sequence_number=state.sequence_number,
     )

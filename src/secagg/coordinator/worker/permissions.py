@@ -43,6 +43,7 @@ ROLES_BY_ROUTE: dict[tuple[str, str], tuple[Role, ...]] = {
     ("GET", "/v1/ledger"): _OPERATORS,
     ("GET", "/v1/rosters"): _OPERATORS,
     ("GET", "/v1/renewals/{digest}"): _OPERATORS,
+    ("GET", "/v1/archive/held"): _OPERATORS,
     ("GET", "/v1/replicas"): _OPERATORS,
     ("GET", "/v1/vote"): _OPERATORS,
     ("PUT", "/v1/bases/{digest}"): _OPERATORS,

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from secagg.coordinator.archive.held_versions import list_held_versions
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.http import (
     create_response,
@@ -100,6 +101,7 @@ class QueryHandlers:
             web.get("/v1/privacy", pace_queries(self.send_spending)),
             web.get("/v1/status", pace_queries(self.send_status)),
             web.get("/v1/storage", pace_queries(self.send_storage_status)),
+            web.get("/v1/archive/held", self.send_held_versions),
             web.get("/v1/replicas", self.send_replicas),
             web.get("/v1/vote", self.confirm_vote),
             web.get("/v1/audit", pace_queries(self.send_audit_records)),
@@ -363,6 +365,10 @@ class QueryHandlers:
         if not self._services.config.is_replica:
             raise RequestError(ErrorCode.NOT_FOUND, "an aggregator stores no history")
         return create_response(await build_storage_status(self._services))
+
+    async def send_held_versions(self, request: web.Request) -> web.Response:
+        read_seconds = parse_integer(request, "read_milliseconds", maximum=2**31) / 1000
+        return create_response(await list_held_versions(self._services, read_seconds))
 
     async def send_replicas(self, request: web.Request) -> web.Response:
         return create_response(self._services.config.replicas)

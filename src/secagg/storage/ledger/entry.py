@@ -47,6 +47,22 @@ class Position(NamedTuple):
     offset: int
 
 
+class ReviewedHead(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+    """The position up to which an operator was shown one history."""
+
+    recovery_ids: tuple[bytes, ...]
+    generation: Count
+    offset: Count
+
+
+class Review(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What `recover` or `restore` had read when it wrote a recovery entry."""
+
+    heads: tuple[ReviewedHead, ...] = ()
+    disk_nonces: tuple[bytes, ...] = ()
+    """Those of the running replicas. Each changes as soon as its replica stores an entry."""
+
+
 class EntryHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """An entry without its values, small enough to keep in memory for the whole chain."""
 
@@ -60,6 +76,7 @@ class EntryHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     state_entry_ids: tuple[EntryId, ...] = ()
     """The earlier entries that hold the other jobs' states."""
     voters: tuple[str, ...] = ()
+    review: Review | None = None
 
     @property
     def position(self) -> Position:
@@ -117,6 +134,8 @@ class Entry(Document, frozen=True, kw_only=True):
     """The other jobs' states in a recovery entry, which changes all jobs in one commit."""
     records: dict[str, bytes] = msgspec.field(default_factory=dict)
     deleted_keys: tuple[str, ...] = ()
+    review: Review | msgspec.UnsetType = msgspec.UNSET
+    """Only a recovery entry encodes it, and none of secagg 0.4.0 or earlier."""
 
     @functools.cached_property
     def encoded(self) -> bytes:
@@ -138,6 +157,7 @@ class Entry(Document, frozen=True, kw_only=True):
             tuple(map(sys.intern, self.deleted_keys)),
             tuple(self.state_entry_ids.values()),
             _intern_tuple(self.voters or self.members),
+            None if self.review is msgspec.UNSET else self.review,
         )
 
     @property

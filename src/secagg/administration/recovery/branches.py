@@ -1,0 +1,98 @@
+"""The return to a history that an earlier `recover` or `restore` has discarded.
+
+Its entries are in `ledger/forks`, or still in the chain below the recovery entry. No source ever
+undoes a discard by itself, so the operator must ask for the return.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from secagg.administration.backups.version_selection import NO_VERSION, describe_versions
+from secagg.administration.recovery.source_history import SourceHistory
+from secagg.cluster.rebuild_rules import is_recovery_entry
+from secagg.errors import ConfigurationError
+from secagg.storage.ledger.entry import EntryHeader
+
+_NAME_BYTES = 6
+
+
+@dataclass(frozen=True)
+class BranchRequest:
+    """The options of `recover` that can select a discarded history."""
+
+    versions: Mapping[str, int] = field(default_factory=dict)
+    """The values of `--version`, by job."""
+    name: str | None = None
+    """The value of `--branch`."""
+    offered_heads: Sequence[EntryHeader] | None = None
+    """Those of the `forks` directories among the `--from` paths, or None without one."""
+
+    def has_versions(self, history: SourceHistory) -> bool:
+        items = self.versions.items()
+        return all(version <= history.versions.get(job, NO_VERSION) for job, version in items)
+
+    def is_return(self, current: SourceHistory) -> bool:
+        is_explicit = self.name is not None or self.offered_heads is not None
+        return is_explicit or not self.has_versions(current)
+
+
+def get_branch_name(history: SourceHistory) -> str:
+    return history.head.id.digest[:_NAME_BYTES].hex()
+
+
+def select_branch(
+    request: BranchRequest, current: SourceHistory, branches: Sequence[SourceHistory]
+) -> SourceHistory:
+    """Return the history to continue. Only `request.name` can give up a version of `current`."""
+    for branch in branches:
+        if get_branch_name(branch) == request.name:
+            return branch
+    candidates = _remove_prefixes(
+        [item for item in branches if request.has_versions(item) and _has_surplus(item, current)]
+    )
+    if request.name is not None:
+        cause = f"no source has branch={request.name!r}"
+    elif len(candidates) > 1:
+        cause = f"the sources have {len(candidates)} discarded histories"
+    elif candidates and (state := candidates[0].find_missing_head(current.states)):
+        lost_version = describe_versions({state.job: state.head_manifest.version})
+        cause = f"the discarded history lacks the current {lost_version}"
+    elif candidates:
+        return candidates[0]
+    elif request.has_versions(current):
+        cause = (
+            "no source has a discarded history with anything that the current one lacks. Run the "
+            "command on a replica that held that history, or offer its `forks` with --from"
+        )
+    else:
+        return current  # The selection of the versions names the one that is missing.
+    options = "".join(
+        f"\n  --branch {get_branch_name(item)} continues from {describe_versions(item.versions)}"
+        for item in candidates
+    )
+    raise ConfigurationError(
+        f"nothing was changed, because {cause}. The current history has "
+        f"{describe_versions(current.versions)}.{options}"
+    )
+
+
+def _has_surplus(branch: SourceHistory, current: SourceHistory) -> bool:
+    """A restore keeps the log of the commands that it undoes, so only the chains show those."""
+    if current.find_missing_head(branch.states):
+        return True
+    return (
+        branch.versions == current.versions
+        and branch.commands.keys() >= current.commands.keys()
+        and not is_recovery_entry(branch.head.header)
+        and branch.head.header.chain_tip not in {item.id for item in current.chain.headers}
+    )
+
+
+def _remove_prefixes(branches: Sequence[SourceHistory]) -> list[SourceHistory]:
+    """Return the branches whose versions no other one has. Of equal ones, the latest stays."""
+    remaining: list[SourceHistory] = []
+    ranked = sorted(branches, key=lambda item: (item.version_count, item.head.header.position))
+    for branch in reversed(ranked):
+        if all(item.find_missing_head(branch.states) for item in remaining):
+            remaining.append(branch)
+    return remaining
