@@ -21,7 +21,13 @@ from msgspec.structs import replace
 from secagg.cluster.rebuild_rules import Acknowledgements, LedgerSummary, list_repeated_starts
 from secagg.configuration import NodeDirectory
 from secagg.memory_files import create_memory_descriptor
-from secagg.storage.files import CorruptFileError, read_state_file, write_durably, write_state_file
+from secagg.storage.files import (
+    CorruptFileError,
+    read_birth_time_ns,
+    read_state_file,
+    write_durably,
+    write_state_file,
+)
 from secagg.storage.ledger.acknowledged_entry import AcknowledgedEntry
 from secagg.storage.ledger.chain import select_head
 from secagg.storage.ledger.entry import EntryHeader, EntryId
@@ -49,8 +55,14 @@ class Confirmations:
 
 class _Record(msgspec.Struct, frozen=True):
     anchor_identity: tuple[int, int] | None = None
-    """The inode and the ctime of the file `anchor`, which no copy preserves."""
+    """The inode of the file `anchor`, and a time at which it existed. A copy is created later."""
     acknowledgements: Acknowledgements = Acknowledgements()
+
+    def is_copied(self, anchor_identity: tuple[int, int] | None) -> bool:
+        if self.anchor_identity is None or anchor_identity is None:
+            return self.anchor_identity is not None
+        inode, time_ns = anchor_identity
+        return inode != self.anchor_identity[0] or time_ns > self.anchor_identity[1]
 
 
 class DiskEvidence:
@@ -104,7 +116,7 @@ class DiskEvidence:
         """`confirmations` must be from before the ledger was read."""
         with self._record_lock:
             record = self._read_record()
-            is_copy = record.anchor_identity not in (None, self._read_anchor_identity())
+            is_copy = record.is_copied(self._read_anchor_identity())
         return replace(
             summary,
             is_verified=confirmations is not None and confirmations.is_stored(summary.headers),
@@ -122,11 +134,12 @@ class DiskEvidence:
             write_state_file(self._record_path, msgspec.msgpack.encode(record))
 
     def _read_anchor_identity(self) -> tuple[int, int] | None:
+        """The ctime is only a fallback, because `chown` and `chmod` change it."""
         try:
             status = self._anchor_path.stat()
         except FileNotFoundError:
             return None
-        return status.st_ino, status.st_ctime_ns
+        return status.st_ino, read_birth_time_ns(self._anchor_path) or status.st_ctime_ns
 
     def adopt_files(self) -> None:
         """Call this once the replica has caught up. Its files then no longer count as a copy."""

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import fcntl
 import os
+import struct
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,6 +15,10 @@ from secagg.protocol.wire import BytesLike, compute_digest
 TEMPORARY_SUFFIX = ".tmp"
 _WRITEBACK_BYTES = 8 * 2**20
 _SYNC_FILE_RANGE_WRITE = 2
+_AT_FDCWD = -100
+_STATX_BTIME = 0x800
+_STATX = struct.Struct("=I76xqI164x")
+"""`stx_mask` and `stx_btime` of `struct statx`."""
 _libc = ctypes.CDLL(None)
 # A state file of format 1 or 2 has no checksum, and is a wire document or a JSON object. The "#"
 # of a checksum line differs from each of these bytes in at least two bits.
@@ -48,6 +53,16 @@ def read_from_disk(path: Path) -> bytes:
     with path.open("rb") as file:
         evict_cached_pages(file.fileno())
     return path.read_bytes()
+
+
+def read_birth_time_ns(path: Path) -> int | None:
+    """Return None if the call fails, or if the file system or the C library has no birth times."""
+    buffer = ctypes.create_string_buffer(_STATX.size)
+    statx = getattr(_libc, "statx", None)
+    if statx is None or statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, buffer) != 0:
+        return None
+    mask, seconds, nanoseconds = _STATX.unpack(buffer)
+    return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME and seconds else None
 
 
 def create_directory(path: Path, mode: int = 0o700) -> None:
