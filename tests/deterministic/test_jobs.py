@@ -345,3 +345,21 @@ def test_status_tells_absent_sites_from_those_that_run_other_jobs():
 
         assert "3 of them run only other jobs" in problem.cause
         assert "--job demand=MODULE:FUNCTION" in problem.remedy
+
+
+def test_replica_that_joins_during_an_election_gets_the_state_of_an_idle_job():
+    with open_job_world(layout=Layout(replica_count=5), paused=True) as world:
+        allow_aborts(world.checker)
+        world.wait_for_more_versions(1, 60, [DEFAULT_JOB])
+        leader = world.leader
+        joining = next(node for node in reversed(world.nodes) if node is not leader)
+        world.network.block_path(joining, leader, 600)
+        faults.replace_disk(world, joining, 0.5)
+        world.run_for(3)
+
+        leader.pause(600)
+
+        world.wait_for_more_versions(2, 60, [DEFAULT_JOB])
+        for process_name in joining.loops:
+            links = world.links_by_process[f"{joining} {process_name}"]
+            assert links.states.keys() == {DEFAULT_JOB, SECOND_JOB}

@@ -120,6 +120,10 @@ async def build_storage_status(services: NodeServices) -> StorageStatus:
             for problem in list_storage_problems(name, replace(other, seconds_until_full=None))
             if problem.code is not ProblemCode.ARCHIVE_UNAVAILABLE or not status.has_archive_error
         )
+    if absent_jobs := [job for job in status.job_names if job not in services.links.states]:
+        cause = f"{name} has not received the state of the job(s) {', '.join(absent_jobs)} yet"
+        remedy = "keep the other replicas running until it has copied them"
+        problems.append(Problem(ProblemCode.REPAIR_PENDING, cause, remedy, nodes=(name,)))
     return replace(status, problems=tuple(problems))
 
 

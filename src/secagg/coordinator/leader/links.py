@@ -289,7 +289,9 @@ class LinkHub:
                 verdicts = self._verdicts
                 await websocket.send_bytes(encode(update))
                 await link.should_send.wait()
-                new_states = _select_changed(self._states, sent_states)
+                # A process may have ignored the states that it got before this replica led.
+                is_new_term = self._epoch not in (0, update.epoch)
+                new_states = _select_changed(self._states, {} if is_new_term else sent_states)
 
 
 def _select_changed(values: dict[str, ValueT], sent: dict[str, ValueT]) -> dict[str, ValueT]:
