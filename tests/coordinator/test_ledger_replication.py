@@ -273,6 +273,28 @@ def test_scrub_repairs_entries_that_nobody_reads(run_group, names, copy_count, d
     run_group(script, names)
 
 
+@pytest.mark.parametrize("name", ["a", "c"], ids=["leader", "follower"])
+@pytest.mark.parametrize("damage", [lambda path: flip_bit(path, 9), lambda path: path.unlink()])
+def test_scrub_repairs_every_file_that_a_restart_needs(run_group, name, damage):
+    """The newest entry has no records, and is the only one with the state."""
+
+    async def script(group):
+        async with group.lead() as leader:
+            await group.wait_for_release(leader)
+            directory, head_id = group.directories[name], leader.ledger.released.id
+            expected_ids = [*leader.ledger.list_stored_chain(), group.start.id]
+
+            for file_name in (str(head_id), str(group.start.id), "released"):
+                async with group.ledgers[name].cleanup_lock:
+                    for path in list(directory.path.rglob(file_name)):
+                        damage(path)
+
+            await wait_until(lambda: directory.read_released() == head_id)
+            await wait_until(lambda: all(map(directory.read_entry, [head_id, *expected_ids])))
+
+    run_group(script)
+
+
 def test_read_falls_back_to_a_peer_and_names_what_no_replica_has(run_group):
     async def script(group):
         async with group.lead() as leader:

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from secagg.storage.ledger.directory import LedgerDirectory, LedgerUnion
-from tests.support.corruption import flip_bit
+from secagg.storage.ledger.directory import MEDIUM_ERRORS, LedgerDirectory, LedgerUnion
+from tests.support.corruption import corrupt_directory, flip_bit
 from tests.support.ledger_entries import collect_headers, create_first_entry, extend_history
 
 ENTRIES = [create_first_entry(), *extend_history(create_first_entry(), 3)]
@@ -104,3 +104,36 @@ def test_forked_entry_leaves_the_ledger_but_is_kept(tmp_path):
 
     assert directory.read_headers() == collect_headers(ENTRIES[:3])
     assert directory.forks.read_entry(ENTRIES[3].id) == ENTRIES[3]
+
+
+@pytest.mark.parametrize("error_number", sorted(MEDIUM_ERRORS))
+@pytest.mark.parametrize("copy_index", [0, 1])
+def test_corrupt_directory_loses_no_entry_and_no_copy(
+    tmp_path, monkeypatch, copy_index, error_number
+):
+    directory = LedgerDirectory(tmp_path, has_two_copies=True)
+    directory.write_entries(ENTRIES[:-1])
+    entry_ids = [entry.id for entry in ENTRIES]
+    corrupt_directory(
+        monkeypatch, directory.list_paths(entry_ids[0])[copy_index].parent, error_number
+    )
+
+    directory.delete_temporary_files()
+    directory.write_entries(ENTRIES[-1:])
+    directory.write_released(entry_ids[-1])
+
+    assert directory.read_headers() == collect_headers(ENTRIES)
+    assert directory.read_released() == entry_ids[-1]
+    assert directory.list_absent(entry_ids) == entry_ids[:-1]
+    assert list(map(directory.scrub_entry, entry_ids)) == list(ENTRIES)
+    assert directory.list_absent(entry_ids) == []
+    directory.delete_entries(entry_ids[:1])
+    assert directory.list_ids() == entry_ids[1:]
+
+
+def test_ledger_without_a_readable_directory_is_not_empty(tmp_path, monkeypatch):
+    directory = create_directory(tmp_path)
+    corrupt_directory(monkeypatch, tmp_path, errno.EBADMSG)
+
+    with pytest.raises(OSError, match="Bad message"):
+        directory.list_ids()

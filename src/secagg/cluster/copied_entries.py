@@ -43,7 +43,5 @@ def undo_uncommitted_copy(node: NodeDirectory) -> None:
     if head := select_head(item for key, item in headers.items() if key not in copied_ids):
         copied_ids -= {item.id for item in trace_chain(head, headers).headers}
     ledger.move_to_forks(sorted(copied_ids, reverse=True))
-    for path in (ledger.path, ledger.path / "copies"):
-        if path.exists():
-            sync_directory(path)
+    ledger.sync_directories()
     delete_copy_record(node)

@@ -131,7 +131,7 @@ class ReplicaMember:
         if self._exchange.has_leader:
             reports = self._exchange.reports.values()
             rejected_ids = frozenset[bytes]().union(*(report.rejected_ids for report in reports))
-            if not rejected_ids <= self._disk.rejected_ids:
+            if rejected_ids:  # The reports include this replica's, so a damaged file is repaired.
                 await asyncio.to_thread(self._disk.add_rejections, rejected_ids)
             await asyncio.to_thread(self._disk.delete_used_token)
             await self._exchange.record_acknowledgements()

@@ -164,6 +164,7 @@ class Participant:
                 await asyncio.to_thread(self._disk.add_rejections, recovery_ids)
 
     async def _leave_other_history(self, start: EntryHeader, names: list[str]) -> None:
+        await run_in_thread_to_completion(self._disk.discard_corrupt_ledger)
         summary = await self._exchange.create_summary(rereads_entries=True)
         if conflict := rebuild_rules.find_join_conflict(start, summary):
             raise UnavailableError(conflict)

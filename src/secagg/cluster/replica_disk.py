@@ -22,7 +22,7 @@ from secagg.cluster.recovery_token import RecoveryToken
 from secagg.configuration import NodeDirectory
 from secagg.logs import warn_once
 from secagg.storage.files import CorruptFileError, read_state_file, write_state_file
-from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
+from secagg.storage.ledger.directory import MEDIUM_ERRORS, LedgerDirectory, open_node_ledger
 from secagg.storage.ledger.entry import Entry, EntryHeader, EntryId
 
 logger = logging.getLogger(__name__)
@@ -79,7 +79,7 @@ class ReplicaDisk:
                 summary = replace(summary, highest_id=highest_id, disk_nonce=self._nonce)
                 self.rejected_ids = self._read_rejections()
             except OSError as error:
-                if error.errno != errno.EIO:  # Any other error says nothing about the data.
+                if error.errno not in MEDIUM_ERRORS:  # Any other error says nothing about the data.
                     raise
                 warn_once(logger, f"{self.ledger.path} counts as lost: {error.strerror}")
                 return LedgerSummary(can_store=False, is_readable=False)
@@ -148,6 +148,17 @@ class ReplicaDisk:
         earlier_ids = (item for item in reversed(self.ledger.list_ids()) if item < entry_id)
         entries = filter(None, map(self.ledger.read_entry, earlier_ids))
         return next((entry.id for entry in entries if entry.header.has_records), None)
+
+    def discard_corrupt_ledger(self) -> None:
+        """Move aside a directory that the file system cannot list. A majority must be running."""
+        with self._lock:
+            try:
+                self.ledger.list_ids()
+            except OSError as error:
+                if error.errno in MEDIUM_ERRORS - {errno.EIO}:  # EIO may be transient.
+                    path = self.ledger.path.with_name(f"corrupt-ledger-{secrets.token_hex(4)}")
+                    self.ledger.path.rename(path)
+                    logger.warning("moved the ledger to %s: %s", path, error.strerror)
 
     def discard_foreign_entries(self, start: EntryHeader) -> None:
         """Move aside what follows a recovery of which the generation of `start` does not know."""

@@ -40,9 +40,13 @@ class LedgerReplica:
         self._generation_digest = start_id.digest if start_id else None
         self._acknowledged_entry = open_inherited_entry()
         self.changed = Notifier()
+        self.cleanup_lock = asyncio.Lock()
+        """While it is held, no file is deleted and the file `released` does not change."""
+        self._start_entry: Entry | None = None
+        """Of the running generation, if this disk had it. A replica that has joined has none."""
         self.newest: Entry | None = None
         """The highest known entry of the running generation. It may never be released."""
-        self.stored_id: EntryId | None = None
+        self._stored: Entry | None = None
         """The newest entry that this process has fsynced, with its chain."""
         self.released: Entry | None = None
         """The newest entry that clients may see. It can be of an earlier generation."""
@@ -64,6 +68,10 @@ class LedgerReplica:
         self._noted_tip: EntryId | None = None
         """The newest entry with records that this process has noted there."""
 
+    @property
+    def stored_id(self) -> EntryId | None:
+        return self._stored.id if self._stored else None
+
     async def load_directory(self) -> None:
         """Call this once, before any other method."""
         await asyncio.to_thread(self._read_directory)
@@ -73,6 +81,7 @@ class LedgerReplica:
             self.directory.delete_temporary_files()
         self._noted_id = self.directory.read_released()
         self._other_headers = self.directory.read_headers()
+        self._start_entry = self.directory.read_entry(self._start_id) if self._start_id else None
         self.newest = self._read_only_head() if self._is_single else self._read_newest()
         if self._noted_id and (entry := self.directory.read_entry(self._noted_id)):
             self.released = entry
@@ -153,21 +162,24 @@ class LedgerReplica:
         self.released = entry
         self._offers = {key: item for key, item in self._offers.items() if key > entry.id}
         for key, item in list(self._unwritten.items()):
-            if key < entry.id and not self._is_needed(item.id):
+            if key < entry.id and not self.is_needed(item.id):
                 del self._unwritten[key]
-        self.damaged_ids -= {item for item in self.damaged_ids if not self._is_needed(item)}
+        self.damaged_ids -= {item for item in self.damaged_ids if not self.is_needed(item)}
         self.changed.notify()
 
     def has_chain(self, entry: Entry) -> bool:
         """Whether this replica has the entry's chain, and the other jobs' states."""
         return self._find_missing_dependency(entry) is None
 
-    def _is_needed(self, entry_id: EntryId) -> bool:
-        """Whether the entry is in the chain of `released`, or holds a state that it names."""
-        return entry_id in self._chain or entry_id in self._get_released_state_ids()
+    def is_needed(self, entry_id: EntryId) -> bool:
+        return entry_id in self._chain or entry_id in self._list_head_ids()
 
-    def _get_released_state_ids(self) -> tuple[EntryId, ...]:
-        return self.released.header.state_entry_ids if self.released else ()
+    def _list_head_ids(self) -> list[EntryId]:
+        """Return the entries that a restart needs besides the chain and the start entry."""
+        heads = [self.released] if self.released else []
+        if self._stored and (self.released is None or self._stored.id > self.released.id):
+            heads.append(self._stored)
+        return [key for item in heads for key in (item.id, *item.header.state_entry_ids)]
 
     def _is_known(self, entry_id: EntryId) -> bool:
         return entry_id in self._chain or entry_id in self._other_headers
@@ -208,13 +220,31 @@ class LedgerReplica:
 
     def list_stored_chain(self) -> list[EntryId]:
         """Return the entries of the released chain and states that must have a file."""
-        entry_ids = dict.fromkeys((*self._chain, *self._get_released_state_ids()))
-        return [entry_id for entry_id in entry_ids if entry_id not in self._unwritten]
+        state_ids = self.released.header.state_entry_ids if self.released else ()
+        return self._list_written(*self._chain, *state_ids)
+
+    def list_required_ids(self) -> list[EntryId]:
+        """Return every entry that a restart reads from this disk, except the start entry."""
+        return self._list_written(*self.list_stored_chain(), *self._list_head_ids())
+
+    def _list_written(self, *entry_ids: EntryId) -> list[EntryId]:
+        return [item for item in dict.fromkeys(entry_ids) if item not in self._unwritten]
+
+    def scrub_markers(self) -> None:
+        """Repair the file `released` and the start entry. This blocks, and needs `cleanup_lock`.
+
+        A rebuild infers from either that the disk has a whole chain, so call this only if it has.
+        """
+        if self._noted_id is not None:
+            self.directory.scrub_released(self._noted_id)
+        if self._start_entry and not self.directory.scrub_entry(self._start_entry.id):
+            self.directory.write_entries([self._start_entry])
 
     def read_entry(self, entry_id: EntryId) -> Entry | None:
         """Read from memory or from this disk. This blocks, and may run in any thread."""
-        if (entry := self.released) is not None and entry.id == entry_id:
-            return entry
+        for entry in (self.released, self._stored):
+            if entry is not None and entry.id == entry_id:
+                return entry
         return self._unwritten.get(entry_id) or self.directory.read_entry(entry_id)
 
     async def load_entry(self, entry_id: EntryId) -> Entry:
@@ -235,7 +265,7 @@ class LedgerReplica:
         }
 
     def report_damage(self, entry_id: EntryId) -> None:
-        if self._is_needed(entry_id) and entry_id not in self.damaged_ids:
+        if self.is_needed(entry_id) and entry_id not in self.damaged_ids:
             self.damaged_ids.add(entry_id)
             self.changed.notify()
 
@@ -303,7 +333,7 @@ class LedgerReplica:
         if is_pending:
             if self._acknowledged_entry is not None and not entry.header.is_start:
                 self._acknowledged_entry.record_id(entry.id)
-            self.stored_id = entry.id
+            self._stored = entry
             self.changed.notify()
 
     async def _fetch_chain(self, entry: Entry) -> None:
@@ -363,7 +393,9 @@ class LedgerReplica:
             self.directory.move_to_forks(forked_ids)
 
         try:
-            await asyncio.to_thread(update_directory)
+            async with self.cleanup_lock:
+                await asyncio.to_thread(update_directory)
+                self._noted_id = entry.id
         except OSError as error:  # A rebuild counts a disk without `released` as empty.
             warn_once(logger, f"cannot note the released ledger entry yet: {error.strerror}")
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
@@ -376,5 +408,4 @@ class LedgerReplica:
             )
         for entry_id in (*obsolete_ids, *forked_ids):
             self._other_headers.pop(entry_id, None)
-        self._noted_id = entry.id
         self._noted_tip = entry.header.chain_tip

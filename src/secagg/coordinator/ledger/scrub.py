@@ -1,4 +1,4 @@
-"""A replica rereads its ledger slowly, and replaces each damaged entry while a copy exists."""
+"""A replica slowly rereads each ledger file that a restart needs, and replaces the damaged ones."""
 
 import asyncio
 import logging
@@ -38,7 +38,7 @@ class LedgerScrubber:
 
     async def _verify_contents(self) -> None:
         """A pass starts at a random entry, so that frequent restarts neglect no part."""
-        entry_ids = self._ledger.list_stored_chain()
+        entry_ids = self._ledger.list_required_ids()
         first_index = random.randrange(len(entry_ids) or 1)
         entry_ids = entry_ids[first_index:] + entry_ids[:first_index]
         for index in range(0, len(entry_ids), _BATCH_SIZE):
@@ -47,13 +47,21 @@ class LedgerScrubber:
 
     async def _verify_presence(self) -> None:
         """Deleted files are found much sooner than corrupt ones."""
-        entry_ids = self._ledger.list_stored_chain()
+        entry_ids = self._ledger.list_required_ids()
         await self._scrub_entries(await asyncio.to_thread(self._directory.list_absent, entry_ids))
+        async with self._ledger.cleanup_lock:
+            if not self._ledger.damaged_ids:
+                await asyncio.to_thread(self._ledger.scrub_markers)
         await asyncio.sleep(len(entry_ids) * _LISTING_SECONDS_PER_ENTRY)
 
     async def _scrub_entries(self, entry_ids: list[EntryId]) -> None:
-        for entry_id in await asyncio.to_thread(self._list_damaged, entry_ids):
-            self._ledger.report_damage(entry_id)
+        """Without the lock, a second copy could be written just after the entry was deleted."""
+        ledger = self._ledger
+        for index in range(0, len(entry_ids), _BATCH_SIZE):
+            async with ledger.cleanup_lock:
+                batch = list(filter(ledger.is_needed, entry_ids[index : index + _BATCH_SIZE]))
+                for entry_id in await asyncio.to_thread(self._list_damaged, batch):
+                    ledger.report_damage(entry_id)
 
     def _list_damaged(self, entry_ids: list[EntryId]) -> list[EntryId]:
         return [item for item in entry_ids if self._directory.scrub_entry(item) is None]
