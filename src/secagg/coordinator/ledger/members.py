@@ -23,7 +23,7 @@ class ReplicaProgress:
     silent_seconds: float = 0.0
     """The time since its last acknowledgement. An idle leader asks for one each second."""
     has_failed: bool = False
-    """Whether the last request to it failed."""
+    """Whether the last request to it failed, both directly and through another replica."""
     missed_version_offset: int | None = None
     """The oldest entry with a version that was released without its acknowledgement."""
     missed_version_seconds: float = 0.0

@@ -1,12 +1,14 @@
 """The requests with which replicas exchange ledger entries."""
 
+from secagg.configuration import NodeAddress
 from secagg.coordinator.peers import Peers
 from secagg.errors import SecaggError
-from secagg.protocol.wire import Document, decode
+from secagg.protocol.wire import Document, decode, encode
 from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
 from secagg.storage.ledger.index import MissingEntryError
 
 LEDGER_PATH = "/v1/ledger"
+RELAY_PATH = "/v1/ledger/relay"
 REQUEST_TIMEOUT_SECONDS = 3.0
 
 
@@ -17,6 +19,18 @@ class TailOffer(Document, frozen=True, kw_only=True):
     encoded_tail: bytes | None
     """Omitted once the receiver has the entry."""
     released_id: EntryId | None
+    encoded_skipped: tuple[bytes, ...] = ()
+    """Earlier entries that the receiver has skipped and the tail needs, oldest first."""
+
+
+class RelayRequest(Document, frozen=True, kw_only=True):
+    """Pass on an offer from this replica's own ledger. The reply is the target's receipt."""
+
+    target_name: str
+    tail_id: EntryId
+    released_id: EntryId | None
+    received_id: EntryId | None
+    """`newest_id` of the target's last receipt."""
 
 
 class TailReceipt(Document, frozen=True, kw_only=True):
@@ -24,6 +38,19 @@ class TailReceipt(Document, frozen=True, kw_only=True):
     """The newest entry that the replica has received in its generation."""
     stored_id: EntryId | None
     """The newest entry that it has fsynced, with its chain. This is the acknowledgement."""
+
+
+async def request_receipt(
+    peers: Peers, replica: NodeAddress, message: TailOffer | RelayRequest
+) -> TailReceipt:
+    body = await peers.client.request(
+        peers.get_core_endpoint(replica),
+        "POST",
+        LEDGER_PATH if isinstance(message, TailOffer) else RELAY_PATH,
+        body=encode(message),
+        timeout_seconds=REQUEST_TIMEOUT_SECONDS,
+    )
+    return decode(body, TailReceipt)
 
 
 async def fetch_chain_page(

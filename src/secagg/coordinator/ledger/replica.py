@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+from collections import deque
+from collections.abc import Sequence
 from typing import NoReturn
 
 from secagg.concurrency import Notifier, repeat_forever, run_until_first_raises
-from secagg.coordinator.ledger.messages import fetch_chain_page
+from secagg.coordinator.ledger.messages import TailOffer, fetch_chain_page
 from secagg.coordinator.peers import Peers
 from secagg.errors import ConfigurationError, UnavailableError
 from secagg.logs import warn_once
@@ -18,6 +20,9 @@ from secagg.storage.ledger.index import MissingEntryError, RecordIndex, read_rec
 logger = logging.getLogger(__name__)
 
 _RETRY_INTERVAL_SECONDS = 0.2
+_MAX_RECENT_BYTES = 8 * 2**20
+_MAX_RECENT_COUNT = 256
+"""The newest entries stay in memory, for the replicas that skip them. Others must be fetched."""
 _NOTE_DELAY_SECONDS = 1.0
 """For a release without records, whose fsyncs would compete with those of the next entry."""
 
@@ -34,7 +39,7 @@ class LedgerReplica:
     def __init__(self, directory: LedgerDirectory, peers: Peers, start_id: EntryId | None) -> None:
         """`start_id` names the running generation. A single replica needs none."""
         self.directory = directory
-        self._peers = peers
+        self.peers = peers
         self._is_single = len(peers.config.replicas) == 1
         self._start_id = None if self._is_single else start_id
         self._generation_digest = start_id.digest if start_id else None
@@ -61,6 +66,8 @@ class LedgerReplica:
         self._unwritten: dict[EntryId, Entry] = {}
         self._offers: dict[EntryId, Entry] = {}
         """The offered entries that follow `released`."""
+        self._recent: deque[Entry] = deque(maxlen=_MAX_RECENT_COUNT)
+        """The last offered entries, oldest first."""
         self._announced_id: EntryId | None = None
         """The entry that the leader last announced as released."""
         self._noted_id: EntryId | None = None
@@ -127,22 +134,52 @@ class LedgerReplica:
             raise UnavailableError("this replica runs in no generation")
         return self.newest
 
-    def offer_entry(self, entry: Entry) -> None:
-        """Start to store `entry`, which the store must have committed.
+    def offer_entry(self, entry: Entry, skipped: Sequence[Entry] = ()) -> None:
+        """Start to store `entry` and its `skipped` predecessors, all of which are committed.
 
         The offer has no effect if this replica knows another entry at that offset or a later one.
         """
-        if not self.is_in_generation(entry):
+        if not all(map(self.is_in_generation, (entry, *skipped))):
             raise UnavailableError(
-                f"{self._peers.config.name} does not run in the generation of entry {entry.id}"
+                f"{self.peers.config.name} does not run in the generation of entry {entry.id}"
             )
         if self.newest and entry.offset <= self.newest.offset and entry.id != self.newest.id:
             return
         if entry.id != self.stored_id and entry.id not in self._unwritten:
-            # An earlier process may have written this file without syncing its directory.
-            self._add_unwritten(entry)
-            self.newest = self._offers[entry.id] = entry
+            # An earlier process may have written the tail's file without syncing its directory.
+            for item in (*(item for item in skipped if not self._is_known(item.id)), entry):
+                self._add_unwritten(item)
+                self._offers[item.id] = item
+                self._recent.append(item)
+            while sum(len(item.encoded) for item in self._recent) > _MAX_RECENT_BYTES:
+                self._recent.popleft()
+            self.newest = entry
             self.changed.notify()
+
+    def find_recent_entry(self, entry_id: EntryId) -> Entry | None:
+        entries = (self.newest, *reversed(self._recent))
+        return next((item for item in entries if item and item.id == entry_id), None)
+
+    def create_offer(
+        self, tail: Entry, received_id: EntryId | None, released_id: EntryId | None
+    ) -> TailOffer:
+        """For a replica whose newest entry is `received_id`.
+
+        A distant replica could not fetch the other jobs' states before they are superseded.
+        """
+        needed_ids = {*tail.header.state_entry_ids, released_id}
+        return TailOffer(
+            tail_id=tail.id,
+            encoded_tail=None if received_id == tail.id else tail.encoded,
+            released_id=released_id,
+            encoded_skipped=tuple(
+                item.encoded
+                for item in self._recent
+                if received_id is not None
+                and received_id < item.id < tail.id
+                and (item.header.has_records or item.id in needed_ids)
+            ),
+        )
 
     def _add_unwritten(self, entry: Entry) -> None:
         self._unwritten[entry.id] = entry
@@ -255,7 +292,7 @@ class LedgerReplica:
         return await self._fetch_entry(entry_id)
 
     async def _fetch_entry(self, entry_id: EntryId) -> Entry:
-        return (await fetch_chain_page(self._peers, entry_id, None, limit=1))[0]
+        return (await fetch_chain_page(self.peers, entry_id, None, limit=1))[0]
 
     async def load_states(self, entry: Entry) -> dict[str, bytes]:
         """Return the state of each job as of `entry`, by name."""
@@ -281,7 +318,7 @@ class LedgerReplica:
         it is skipped instead, and its key is appended to that list.
         """
         if not self._is_indexed:
-            raise UnavailableError(f"{self._peers.config.name} has no whole ledger yet")
+            raise UnavailableError(f"{self.peers.config.name} has no whole ledger yet")
         records: list[tuple[str, bytes]] = []
         while locations := self._index.list_locations(start, end, limit - len(records)):
             try:
@@ -339,20 +376,20 @@ class LedgerReplica:
     async def _fetch_chain(self, entry: Entry) -> None:
         missing_id = self._find_missing(entry.previous)
         while missing_id is not None:
-            page = await fetch_chain_page(self._peers, missing_id, self._get_chain_tip())
+            page = await fetch_chain_page(self.peers, missing_id, self._get_chain_tip())
             await self._store_fetched(page)
             missing_id = self._find_missing(page[-1].previous)
 
     async def _fetch_states(self, entry: Entry) -> None:
-        """The leader offers only its newest entry, so a slow replica skips other jobs' commits.
-
-        If every peer has deleted one by now, a later offer names its successor.
-        """
+        """If every peer has deleted one by now, a later offer names its successor."""
         missing_ids = {item for item in entry.header.state_entry_ids if not self._is_known(item)}
-        if missing_ids:
-            await self._store_fetched(
-                [await self._fetch_entry(item) for item in sorted(missing_ids)]
-            )
+        fetches = map(self._fetch_entry, sorted(missing_ids))
+        outcomes = await asyncio.gather(*fetches, return_exceptions=True)
+        if entries := [item for item in outcomes if isinstance(item, Entry)]:
+            await self._store_fetched(entries)
+        for outcome in outcomes:
+            if isinstance(outcome, BaseException):
+                raise outcome
 
     async def _store_fetched(self, entries: list[Entry]) -> None:
         new_entries = [item for item in entries if not self._is_known(item.id)]

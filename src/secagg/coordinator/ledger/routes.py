@@ -5,7 +5,14 @@ import asyncio
 from aiohttp import web
 
 from secagg.coordinator.http import create_response, parse_integer, read_body
-from secagg.coordinator.ledger.messages import LEDGER_PATH, TailOffer, TailReceipt
+from secagg.coordinator.ledger.messages import (
+    LEDGER_PATH,
+    RELAY_PATH,
+    RelayRequest,
+    TailOffer,
+    TailReceipt,
+    request_receipt,
+)
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.errors import UnavailableError
 from secagg.protocol.operations import MAX_COMMAND_BYTES
@@ -21,7 +28,8 @@ _RECEIPT_WAIT_SECONDS = 1.0
 
 async def accept_offer(ledger: LedgerReplica, offer: TailOffer) -> TailReceipt:
     if offer.encoded_tail is not None:
-        ledger.offer_entry(decode_entry(offer.encoded_tail))
+        skipped = list(map(decode_entry, offer.encoded_skipped))
+        ledger.offer_entry(decode_entry(offer.encoded_tail), skipped)
     if ledger.has_offer(offer.tail_id):  # So the sender runs in this replica's generation.
         if offer.released_id is not None:
             ledger.release_entry(offer.released_id)
@@ -33,6 +41,20 @@ async def accept_offer(ledger: LedgerReplica, offer: TailOffer) -> TailReceipt:
         newest_id=newest.id if newest and ledger.has_offer(newest.id) else None,
         stored_id=ledger.stored_id,
     )
+
+
+async def _relay_offer(ledger: LedgerReplica, request: RelayRequest) -> TailReceipt:
+    """The request may have overtaken the leader's offer to this replica."""
+    await ledger.changed.wait_until(
+        lambda: ledger.newest and ledger.newest.id >= request.tail_id, _RECEIPT_WAIT_SECONDS
+    )
+    replicas = ledger.peers.config.replicas
+    target = next((item for item in replicas if item.name == request.target_name), None)
+    tail = ledger.find_recent_entry(request.tail_id)
+    if target is None or tail is None:
+        raise UnavailableError(f"cannot relay the entry {request.tail_id} to {request.target_name}")
+    offer = ledger.create_offer(tail, request.received_id, request.released_id)
+    return await request_receipt(ledger.peers, target, offer)
 
 
 def _parse_entry_parameter(request: web.Request, name: str) -> EntryId | None:
@@ -62,6 +84,10 @@ def list_ledger_routes(ledger: LedgerReplica) -> list[web.RouteDef]:
         offer = decode(await read_body(request, MAX_COMMAND_BYTES), TailOffer)
         return create_response(await accept_offer(ledger, offer))
 
+    async def relay_offer(request: web.Request) -> web.Response:
+        message = decode(await read_body(request, MAX_COMMAND_BYTES), RelayRequest)
+        return create_response(await _relay_offer(ledger, message))
+
     async def send_chain_page(request: web.Request) -> web.Response:
         start = _parse_entry_parameter(request, "start")
         stop = _parse_entry_parameter(request, "stop")
@@ -80,4 +106,8 @@ def list_ledger_routes(ledger: LedgerReplica) -> list[web.RouteDef]:
             raise RequestError(ErrorCode.NOT_FOUND, f"this replica has no ledger entry {start}")
         return create_response(page)
 
-    return [web.post(LEDGER_PATH, receive_offer), web.get(LEDGER_PATH, send_chain_page)]
+    return [
+        web.post(LEDGER_PATH, receive_offer),
+        web.post(RELAY_PATH, relay_offer),
+        web.get(LEDGER_PATH, send_chain_page),
+    ]

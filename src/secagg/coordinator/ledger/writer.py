@@ -2,11 +2,15 @@
 
 The store orders the entries, so no ledger ever holds an uncommitted one. The release comes last,
 so whatever a client has seen is on a majority of disks, even if every etcd directory is lost.
+
+A replica that the leader does not reach gets the entries through another one, and stays a member.
+Otherwise a leader whose own network is failing would remove it, and become indispensable.
 """
 
 import asyncio
 import logging
 from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
 from typing import NoReturn
 
 from secagg.concurrency import Notifier, run_until_first_raises
@@ -16,19 +20,13 @@ from secagg.coordinator.ledger.members import (
     complete_member_change,
     select_members,
 )
-from secagg.coordinator.ledger.messages import (
-    LEDGER_PATH,
-    REQUEST_TIMEOUT_SECONDS,
-    TailOffer,
-    TailReceipt,
-)
+from secagg.coordinator.ledger.messages import RelayRequest, TailReceipt, request_receipt
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.coordinator.ledger.routes import accept_offer
 from secagg.coordinator.ledger.tail import SupersededError, Tail, commit_tail
 from secagg.coordinator.peers import Peers
 from secagg.errors import SecaggError, UnavailableError
 from secagg.logs import warn_once
-from secagg.protocol.wire import decode, encode
 from secagg.storage.ledger.entry import Entry, EntryId, create_successor
 from secagg.storage.store import Store
 
@@ -37,8 +35,23 @@ logger = logging.getLogger(__name__)
 _HEARTBEAT_SECONDS = 1.0
 _RETRY_INTERVAL_SECONDS = 0.1
 _TICK_SECONDS = 0.25
+_RELAY_DELAY_SECONDS = 0.5
+"""How long a direct offer may take before a relay starts. That ends within `MAX_LAG_SECONDS`."""
 _RELEASE_TIMEOUT_SECONDS = 15.0
 """The leader then steps down, because another replica may reach the members that it does not."""
+
+
+@dataclass
+class _Routes:
+    """The state of the two routes to one replica."""
+
+    received_id: EntryId | None = None
+    """The newest entry that the replica has, according to its last receipt."""
+    needs_relay: bool = False
+    """Whether the last direct offer is late or has failed."""
+    has_direct_failed: bool = False
+    has_relay_failed: bool = False
+    relay_failure_count: int = 0
 
 
 class LedgerWriter:
@@ -55,6 +68,7 @@ class LedgerWriter:
         self._tail = tail
         self._released_id: EntryId | None = None
         self._progress = {replica.name: ReplicaProgress() for replica in peers.config.replicas}
+        self._routes = {name: _Routes() for name in self._progress}
         self._unreleased_seconds = 0.0
         self._has_committed = False
         """Only a writer whose first commit has succeeded is the leader."""
@@ -152,7 +166,12 @@ class LedgerWriter:
         await run_until_first_raises(
             self._count_time(),
             self._update_members_forever(),
-            *map(self._send_offers, self._peers.config.replicas),
+            *(
+                self._send_offers(replica, is_relayed=is_relayed)
+                for replica in self._peers.config.replicas
+                for is_relayed in (False, True)
+                if not (is_relayed and replica.name == self._peers.config.name)
+            ),
         )
 
     async def _count_time(self) -> NoReturn:
@@ -182,44 +201,62 @@ class LedgerWriter:
                 await self.complete_tail()
                 await self._update_members()
 
-    async def _send_offers(self, replica: NodeAddress) -> NoReturn:
-        """Each replica has its own task, so that a slow one skips entries and delays no other."""
-        progress = self._progress[replica.name]
-        received_id: EntryId | None = None
+    async def _send_offers(self, replica: NodeAddress, *, is_relayed: bool) -> NoReturn:
+        """Each replica has its own tasks, so that a slow one skips entries and delays no other."""
+        progress, routes = self._progress[replica.name], self._routes[replica.name]
+        send_offer = self._relay_offer if is_relayed else self._send_offer
         await self._changed.wait_until(lambda: not self._tail.entry.header.is_start)
 
         def has_news() -> bool:
             """Only readers of records wait for a release. A heartbeat announces any other."""
-            is_released = self._released_id != offer.released_id
+            is_released = self._released_id != released_id
             return self._tail.entry is not entry or (is_released and entry.header.has_records)
 
         while True:
-            entry = self._tail.entry
-            offer = TailOffer(
-                tail_id=entry.id,
-                encoded_tail=None if received_id == entry.id else entry.encoded,
-                released_id=self._released_id,
-            )
+            await self._changed.wait_until(lambda: routes.needs_relay or not is_relayed)
+            entry, released_id = self._tail.entry, self._released_id
+            includes_tail = routes.received_id != entry.id
             try:
-                receipt = await self._send_offer(replica, offer)
+                receipt = await send_offer(replica, entry, released_id)
             except SecaggError as error:
                 logger.debug("cannot send the ledger's tail: %s", error)
-                progress.has_failed = True
-                progress.stored_offset = -1
-                received_id = None
-                await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+                self._record_failure(replica.name, is_relayed)
+                await asyncio.sleep(_RELAY_DELAY_SECONDS if is_relayed else _RETRY_INTERVAL_SECONDS)
                 continue
-            progress.has_failed = False
-            received_id = receipt.newest_id
+            progress.has_failed = routes.has_relay_failed = False
+            routes.received_id = received_id = receipt.newest_id
             if receipt.stored_id == entry.id:
-                progress.record_acknowledgement(entry.offset)
+                progress.record_acknowledgement(max(entry.offset, progress.stored_offset))
                 self._changed.notify()
                 await self._changed.wait_until(has_news, _HEARTBEAT_SECONDS)
-            elif received_id != entry.id:
+            elif received_id == entry.id:
+                # A replica that needs longer for an entry than a receipt waits still advances.
+                if receipt.stored_id and receipt.stored_id.offset > progress.stored_offset >= 0:
+                    progress.record_acknowledgement(receipt.stored_id.offset)
+            elif not self._is_own_successor(received_id, entry):
                 progress.stored_offset = -1
-                if offer.encoded_tail is not None:
+                if includes_tail:
                     self._raise_if_superseded(replica, received_id)
                     await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+
+    def _is_own_successor(self, entry_id: EntryId | None, entry: Entry) -> bool:
+        """The other route may have delivered a later entry first."""
+        return entry_id is not None and entry.id < entry_id <= self._tail.entry.id
+
+    def _record_failure(self, name: str, is_relayed: bool) -> None:
+        routes = self._routes[name]
+        if is_relayed:
+            routes.has_relay_failed = True
+            routes.relay_failure_count += 1
+        else:
+            routes.has_direct_failed = routes.needs_relay = True
+            self._changed.notify()
+        if routes.has_direct_failed and (
+            routes.has_relay_failed or name == self._peers.config.name
+        ):
+            self._progress[name].has_failed = True
+            self._progress[name].stored_offset = -1
+            routes.received_id = None
 
     def _raise_if_superseded(self, replica: NodeAddress, received_id: EntryId | None) -> None:
         """A candidate may have read this writer's own commit before its reply has arrived."""
@@ -227,14 +264,46 @@ class LedgerWriter:
         if received_id and received_id.offset > max_offset:
             raise SupersededError(f"{replica.name} has the later ledger entry {received_id}")
 
-    async def _send_offer(self, replica: NodeAddress, offer: TailOffer) -> TailReceipt:
+    async def _send_offer(
+        self, replica: NodeAddress, entry: Entry, released_id: EntryId | None
+    ) -> TailReceipt:
+        routes = self._routes[replica.name]
+        offer = self.ledger.create_offer(entry, routes.received_id, released_id)
         if replica.name == self._peers.config.name:
-            return await accept_offer(self.ledger, offer)
-        body = await self._peers.client.request(
-            self._peers.get_core_endpoint(replica),
-            "POST",
-            LEDGER_PATH,
-            body=encode(offer),
-            timeout_seconds=REQUEST_TIMEOUT_SECONDS,
+            receipt = await accept_offer(self.ledger, offer)
+        else:
+            timer = asyncio.get_running_loop().call_later(
+                _RELAY_DELAY_SECONDS, self._start_relay, routes
+            )
+            try:
+                receipt = await request_receipt(self._peers, replica, offer)
+            finally:
+                timer.cancel()
+        routes.needs_relay = routes.has_direct_failed = routes.has_relay_failed = False
+        return receipt
+
+    def _start_relay(self, routes: _Routes) -> None:
+        routes.needs_relay = True
+        self._changed.notify()
+
+    async def _relay_offer(
+        self, replica: NodeAddress, entry: Entry, released_id: EntryId | None
+    ) -> TailReceipt:
+        """The other replicas take turns, for as long as their relays fail."""
+        routes = self._routes[replica.name]
+        relays = [
+            item
+            for item in self._peers.config.replicas
+            if item.name not in (replica.name, self._peers.config.name)
+            and not self._routes[item.name].needs_relay
+        ]
+        if not relays:
+            raise UnavailableError(f"no replica can relay an offer to {replica.name}")
+        request = RelayRequest(
+            target_name=replica.name,
+            tail_id=entry.id,
+            released_id=released_id,
+            received_id=routes.received_id,
         )
-        return decode(body, TailReceipt)
+        relay = relays[routes.relay_failure_count % len(relays)]
+        return await request_receipt(self._peers, relay, request)
