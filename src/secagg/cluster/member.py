@@ -1,7 +1,8 @@
 """The supervisor of one of several replicas: it answers its peers, and keeps etcd running.
 
 Whenever etcd does not run, the replica joins the generation of a running majority. If there is
-none, it coordinates a rebuild as soon as the rules of `rebuild_rules.py` permit one.
+none, it coordinates a rebuild as soon as the rules of `rebuild_rules.py` permit one. A join
+that keeps failing ends in a rebuild too, by the rule of `progress.py`.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from secagg.cluster.etcd_process import create_local_gateway_context
 from secagg.cluster.participant import Participant
 from secagg.cluster.peers import PeerClient, serve_peers
 from secagg.cluster.processes import ChildGroup, RestartBackoff
+from secagg.cluster.progress import ProgressWatchdog
 from secagg.cluster.rebuild import RebuildCoordinator
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.cluster.reports import ReportExchange
@@ -74,6 +76,7 @@ class ReplicaMember:
             await run_until_first_raises(
                 self._runtime.run_forever(),
                 self._restart_etcd_forever(),
+                ProgressWatchdog(self._exchange, self._coordinator).run_forever(),
                 repeat_forever(self._update_disk_records, _RECORD_POLL_SECONDS),
             )
 
@@ -108,15 +111,15 @@ class ReplicaMember:
         """Return the reason to wait, if there is a new one."""
         exchange = self._exchange
         await exchange.collect_reports()
-        has_coordinator = any(report.is_coordinating for report in exchange.list_peer_reports())
+        has_coordinator = exchange.has_coordinator()
         try:
             await self._participant.reject_own_recovery()
-            if has_coordinator and self._participant.is_in_rebuild:
+            if exchange.has_coordinator() and self._participant.is_in_rebuild:
                 return None
             if self._runtime.last_restart.needs_rebuild and not has_coordinator:
                 self._runtime.last_restart = Restart(self._runtime.last_restart.reason)
                 await self._coordinator.attempt_rebuild(is_forced=True)
-            elif exchange.find_running_generation():
+            elif exchange.find_joinable_generation():
                 await self._participant.join_generation()
             elif not has_coordinator and self._runtime.etcd.requested is None:
                 await self._coordinator.attempt_rebuild()
@@ -140,6 +143,8 @@ class ReplicaMember:
         match request:
             case messages.ReportRequest():
                 return self._exchange.answer_request(request)
+            case messages.PeerReportsRequest():
+                return list((await self._exchange.collect_reports()).values())
             case messages.SummaryRequest():
                 return await self._exchange.create_summary()
             case messages.EntriesRequest():
@@ -173,6 +178,13 @@ class ReplicaMember:
     async def _is_in_quorum(self) -> bool:
         return self._exchange.has_running_majority() and await is_member_healthy(self._gateway)
 
+    async def _can_release_without(self, name: str) -> bool:
+        """The leader may be the only replica that reaches a majority of the voters."""
+        exchange = self._exchange
+        if any(item.can_release for item in exchange.list_peer_reports() if item.name != name):
+            return True
+        return exchange.has_running_voters() and await is_member_healthy(self._gateway)
+
     async def _reject_recoveries(self, recovery_ids: frozenset[bytes]) -> None:
         start = self._exchange.start
         if start is None or recovery_ids & {*start.recovery_ids} or not await self._is_in_quorum():
@@ -182,7 +194,7 @@ class ReplicaMember:
     async def _create_offer(self, request: messages.OfferRequest) -> messages.Offer:
         """A replica that reaches only a part of a working quorum must not stop that quorum."""
         self._check_address(request.sender)
-        if not request.is_forced and await self._is_in_quorum():
+        if not request.is_forced and await self._can_release_without(request.sender.name):
             raise UnavailableError(f"it runs in a quorum that {request.sender.name} does not reach")
         return await self._participant.create_offer()
 

@@ -25,7 +25,7 @@ from secagg.cluster.rebuild_rules import LedgerSummary
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.cluster.reports import ReportExchange
 from secagg.cluster.runtime import Launch, ReplicaRuntime
-from secagg.concurrency import run_in_thread_to_completion
+from secagg.concurrency import Notifier, run_in_thread_to_completion, run_until_first_returns
 from secagg.configuration import NodeConfig
 from secagg.errors import UnavailableError
 from secagg.storage.ledger.chain import knows_recoveries, select_head
@@ -59,6 +59,7 @@ class Participant:
         self._exchange = exchange
         self._runtime = runtime
         self._lock = asyncio.Lock()
+        self._offer_requested = Notifier()
         self._nonce: bytes | None = None
         self._stored_start: EntryHeader | None = None
         """The start entry that this replica has confirmed as a member, until its launch."""
@@ -72,6 +73,7 @@ class Participant:
         return self._nonce is not None or self._stored_start is not None or self.is_busy
 
     async def create_offer(self) -> Offer:
+        self._offer_requested.notify()
         async with self._lock:
             self._stored_start = None
             await self._runtime.leave_generation()
@@ -115,17 +117,23 @@ class Participant:
             self._runtime.enter_generation(Launch(start, request.peer_urls, is_new_cluster=True))
 
     async def join_generation(self) -> None:
-        """Join the majority that the last reports show, or raise `UnavailableError`."""
+        """Join the majority that the last reports show, or raise `UnavailableError`.
+
+        A rebuild ends the attempt, which may be waiting for a failing replica.
+        """
+        await run_until_first_returns(self._join_majority(), self._offer_requested.wait())
+
+    async def _join_majority(self) -> None:
         exchange = self._exchange
         async with self._lock:
             if self._runtime.etcd.requested is not None:  # A launch has come first.
                 return
             self._nonce = self._stored_start = None
             # Only reports that were requested after the nonce was discarded may admit the replica.
-            await exchange.collect_reports(exchange.reports.keys())
-            if (start := exchange.find_running_generation()) is None:
-                raise UnavailableError("the running majority has ended")
+            start = await exchange.confirm_running_generation()
             names = [item.name for item in exchange.list_peer_reports() if item.start == start]
+            if start is None or not names:
+                raise UnavailableError("the running majority has ended")
             if not self._runtime.is_in_generation(start):
                 await self._runtime.leave_generation()
                 await self._leave_other_history(start, names)
@@ -180,7 +188,7 @@ class Participant:
     async def _catch_up(self, start: EntryHeader, names: Sequence[str]) -> None:
         """Copy every released entry, so that a replica that serves has an intact ledger."""
         summaries = await self._peers.fetch_summaries(names)
-        if len(summaries) < self._exchange.majority_size:
+        if len(summaries) < min(len(names), self._exchange.majority_size):
             raise UnavailableError("the running majority has not read its ledgers yet")
         head = select_head(
             header

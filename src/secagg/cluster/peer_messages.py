@@ -26,6 +26,10 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """The start entry of the generation in which both its etcd and its core run."""
     has_leader: bool = False
     """Its etcd member has caught up, and follows a leader without an alarm."""
+    running_names: frozenset[str] = frozenset()
+    """The replicas that ran in its generation at its last poll, itself included."""
+    can_release: bool = False
+    """It has a leader, and `running_names` includes a majority of the ledger's voters."""
     is_coordinating: bool = False
     """It runs a rebuild. It says so before it asks, so that one of two sees the other."""
     is_restart_planned: bool = False
@@ -35,6 +39,10 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """The highest entry that its core has stored. Peers record it, to notice a rollback later."""
     degradations: Degradations = {}
     """Why each node counts as lost, according to this replica's children."""
+
+
+class PeerReportsRequest(Request, frozen=True):
+    """The reply lists the reports that the receiver then collects, its own included."""
 
 
 class SummaryRequest(Request, frozen=True):
@@ -96,6 +104,7 @@ class JoinRequest(Request, frozen=True):
 
 AnyRequest = (
     ReportRequest
+    | PeerReportsRequest
     | SummaryRequest
     | EntriesRequest
     | OfferRequest

@@ -1,7 +1,7 @@
 """The coordinator of a rebuild, which starts a new etcd cluster from the participants' ledgers.
 
-Any replica without etcd may coordinate. Two coordinators can make each other fail, but the nonces
-of `participant.py` let at most one of them launch.
+Any replica may coordinate. Two coordinators can make each other fail, but the nonces of
+`participant.py` let at most one of them launch.
 """
 
 import asyncio
@@ -62,8 +62,12 @@ class RebuildCoordinator:
         self._exchange = exchange
         self._handle_request = handle_request
 
-    async def attempt_rebuild(self, *, is_forced: bool = False) -> None:
-        """Rebuild with the replicas of the last reports, or raise `UnavailableError`."""
+    async def attempt_rebuild(self, *, is_forced: bool = False, is_stalled: bool = False) -> bool:
+        """Rebuild with the replicas of the last reports, or raise `UnavailableError`.
+
+        Return False if the rebuild has become unnecessary. With `is_stalled`, running members of
+        etcd do not make it so, unless they can release an entry.
+        """
         exchange = self._exchange
         summaries = await exchange.collect_summaries()
         if len(summaries) >= exchange.majority_size and self._disk.token.name_quorum(summaries):
@@ -72,16 +76,24 @@ class RebuildCoordinator:
             raise UnavailableError(forecast)
         names = rebuild_rules.select_participants(self._replica_names, summaries, forecast)
         reachable_names = set(exchange.reports)
+        if exchange.is_coordinating:  # By another task of this supervisor.
+            return False
         exchange.is_coordinating = True
         try:
             await exchange.collect_reports(reachable_names)
             if any(report.is_coordinating for report in exchange.list_peer_reports()):
                 raise UnavailableError("another replica rebuilds the cluster")
-            if exchange.start is None and (is_forced or not exchange.find_running_generation()):
+            if is_stalled:
+                is_needed = not exchange.can_any_release()
+            else:
+                is_joinable = not is_forced and exchange.find_running_generation()
+                is_needed = exchange.start is None and not is_joinable
+            if is_needed:
                 request = OfferRequest(self._config.address, is_forced)
                 source_names = (*sorted(names), *sorted(summaries.keys() - names))
                 steps = self._run_steps(request, names, source_names)
                 await run_until_first_returns(steps, self._watch_replicas(names))
+            return is_needed
         finally:
             exchange.is_coordinating = False
 

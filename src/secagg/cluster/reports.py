@@ -6,9 +6,9 @@ from collections.abc import Callable, Collection, Mapping
 from msgspec.structs import replace
 
 from secagg.cluster import rebuild_rules
-from secagg.cluster.peer_messages import Report, ReportRequest
-from secagg.cluster.peers import REPORT_TIMEOUT_SECONDS, PeerClient
-from secagg.cluster.rebuild_rules import LedgerSummary
+from secagg.cluster.peer_messages import PeerReportsRequest, Report, ReportRequest
+from secagg.cluster.peers import CONNECTION_TIMEOUT_SECONDS, REPORT_TIMEOUT_SECONDS, PeerClient
+from secagg.cluster.rebuild_rules import LedgerSummary, RebuildPlan
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.concurrency import get_monotonic_time, sleep_aligned
 from secagg.configuration import NodeConfig
@@ -53,6 +53,8 @@ class ReportExchange:
         """The last reports of the reachable replicas, this one included."""
         self.start: EntryHeader | None = None
         self.has_leader = False
+        self.voter_names: Collection[str] = ()
+        """Those of the newest entry in etcd. They are current only while a replica is absent."""
         self.is_coordinating = False
         self.is_restart_planned = False
         self.deferred_names: set[str] = set()
@@ -63,6 +65,8 @@ class ReportExchange:
             name=self._name,
             start=self.start,
             has_leader=self.has_leader,
+            running_names=self.list_running_names(),
+            can_release=self.has_leader and self.has_running_voters(),
             is_coordinating=self.is_coordinating,
             is_restart_planned=self.is_restart_planned,
             rejected_ids=self._disk.rejected_ids,
@@ -87,10 +91,54 @@ class ReportExchange:
         starts = (report.start for report in self.list_peer_reports())
         return rebuild_rules.find_running_generation(starts, len(self._replica_names))
 
+    def _find_witness(self) -> Report | None:
+        """Return a peer that has seen a majority run in its generation, without this replica."""
+        reports = self.list_peer_reports()
+        witnesses = (
+            r for r in reports if len(r.running_names - {self._name}) >= self.majority_size
+        )
+        return next(witnesses, None)
+
+    def find_joinable_generation(self) -> EntryHeader | None:
+        """This is only a forecast, because a witness's knowledge may be outdated."""
+        witness = self._find_witness()
+        return self.find_running_generation() or (witness.start if witness else None)
+
+    async def confirm_running_generation(self) -> EntryHeader | None:
+        """Like `find_running_generation`, from reports that are all requested after this call.
+
+        If this replica reaches too few of the others, a peer requests them.
+        """
+        await self.collect_reports(self.reports.keys())
+        if (start := self.find_running_generation()) or not (witness := self._find_witness()):
+            return start
+        reports = await self._peers.send_request(
+            witness.name, PeerReportsRequest(), list[Report], CONNECTION_TIMEOUT_SECONDS
+        )
+        starts = (report.start for report in reports if report.name != self._name)
+        return rebuild_rules.find_running_generation(starts, len(self._replica_names))
+
+    def list_running_names(self) -> frozenset[str]:
+        """Return the replicas whose etcd runs in this replica's generation, this one included."""
+        names = (report.name for report in self.list_peer_reports() if report.start == self.start)
+        return frozenset((self._name, *names) if self.start else ())
+
     def has_running_majority(self) -> bool:
-        """Whether etcd runs on a majority in this replica's generation, this replica included."""
-        peer_count = sum(report.start == self.start for report in self.list_peer_reports())
-        return self.start is not None and peer_count + 1 >= self.majority_size
+        return len(self.list_running_names()) >= self.majority_size
+
+    def has_absent_replica(self) -> bool:
+        return len(self.list_running_names()) < len(self._replica_names)
+
+    def has_running_voters(self) -> bool:
+        """A removed replica counts toward etcd's quorum, but not toward a release."""
+        voter_count = len(self.list_running_names().intersection(self.voter_names))
+        return voter_count >= self.majority_size or not self.has_absent_replica()
+
+    def can_any_release(self) -> bool:
+        return any(item.can_release for item in (self.create_report(), *self.list_peer_reports()))
+
+    def has_coordinator(self) -> bool:
+        return self.is_coordinating or any(r.is_coordinating for r in self.list_peer_reports())
 
     def has_quorum_of_peers(self) -> bool:
         return sum(report.has_leader for report in self.list_peer_reports()) >= self.majority_size
@@ -154,6 +202,6 @@ class ReportExchange:
         self._peer_summaries = summaries
         return summaries | {self._name: own_summary}
 
-    async def can_rebuild(self) -> bool:
+    async def forecast_rebuild(self) -> RebuildPlan | None:
         plan = rebuild_rules.plan_rebuild(self._replica_names, await self.collect_summaries())
-        return not isinstance(plan, str)
+        return None if isinstance(plan, str) else plan

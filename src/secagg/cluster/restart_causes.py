@@ -29,7 +29,7 @@ from secagg.storage.etcd_gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
 
 MAX_ISOLATED_SECONDS = 10.0
 MIN_LEADERLESS_SECONDS = 15.0
-"""How long a member may lack a leader although etcd runs on a majority. Each stop doubles it."""
+"""How long a member may lack a leader although its peers have one. Each stop doubles it."""
 _MAX_YIELD_SECONDS = 30.0
 """How long a planned restart waits for the peers that restart first, or that cannot run."""
 _POLL_SECONDS = 0.5
@@ -100,7 +100,7 @@ class RestartCauses:
 
     async def _can_rebuild(self) -> bool:
         with contextlib.suppress(OSError):
-            return await self._exchange.can_rebuild()
+            return await self._exchange.forecast_rebuild() is not None
         return False
 
     async def _wait_for_revocation(self) -> Restart:
@@ -137,7 +137,7 @@ class RestartCauses:
             return Restart(f"its revocation list cannot be written: {error}")
 
     async def _wait_for_lost_leader(self) -> Restart:
-        """This ends any state of etcd that does not heal by itself."""
+        """This ends any state of one member that does not heal. `progress.py` covers a majority."""
         exchange = self._exchange
         leaderless_seconds = 0.0
         while True:
@@ -147,8 +147,9 @@ class RestartCauses:
                 self._max_leaderless_seconds = MIN_LEADERLESS_SECONDS
             is_stuck = not exchange.has_leader and exchange.has_running_majority()
             leaderless_seconds = leaderless_seconds + _POLL_SECONDS if is_stuck else 0.0
-            if leaderless_seconds >= self._max_leaderless_seconds and (
-                exchange.has_quorum_of_peers() or await self._can_rebuild()
+            if (
+                leaderless_seconds >= self._max_leaderless_seconds
+                and exchange.has_quorum_of_peers()
             ):
                 self._max_leaderless_seconds *= 2
                 return Restart(f"it has had no working leader for {leaderless_seconds:.0f} s")

@@ -50,7 +50,7 @@ logger = logging.getLogger(__name__)
 
 _START_POLL_SECONDS = 0.03
 _REPORT_INTERVAL_SECONDS = 0.5
-_DIRECTORY_POLL_SECONDS = 1.0
+_DIRECTORY_POLL_SECONDS = _VOTER_POLL_SECONDS = 1.0
 _BOOTSTRAP_STAGGER_SECONDS = 0.1
 """A new etcd member queries its peers before it answers them, with a timeout of 1 s each."""
 _REPEATED_DAMAGE_SECONDS = 60.0
@@ -112,7 +112,7 @@ class ReplicaRuntime:
         self._evidence.enter_generation(launch.start)
         self._children.request_task(str(launch.start.id))
         self.etcd.request_task(launch)
-        self._exchange.start = launch.start
+        self._exchange.start, self._exchange.voter_names = launch.start, launch.start.members
         state = SupervisorState.STARTING if launch.is_new_cluster else SupervisorState.REJOINING
         self._status.set_status(state, self.last_restart.reason or "catching up with the quorum")
 
@@ -218,7 +218,10 @@ class ReplicaRuntime:
         """This also keeps the peers' reports current."""
         while True:
             await self._exchange.collect_reports()
-            if self._exchange.find_running_generation() not in (start, None):
+            forecast = self._exchange.find_joinable_generation() or start
+            if self._exchange.find_running_generation() not in (start, None) or (
+                forecast.position > start.position
+            ):
                 self._children.request_task(None)
                 return Restart("the other replicas have started another generation")
             await self._exchange.wait_for_next_poll(_REPORT_INTERVAL_SECONDS)
@@ -232,7 +235,19 @@ class ReplicaRuntime:
         """A linearizable read returns once the member has caught up. The core reports damage."""
         with contextlib.suppress(StoreDamageError, ProtocolError):
             record = await EtcdStore(self._gateway).get(TAIL_KEY)
-            self._evidence.record_tail(start, decode_entry(record.value).id if record else None)
+            tail = decode_entry(record.value) if record else None
+            self._evidence.record_tail(start, tail.id if tail else None)
+            self._exchange.voter_names = tail.voters if tail else start.members
+
+    async def _follow_voters(self, start: EntryHeader) -> NoReturn:
+        while True:
+            await self._exchange.wait_for_next_poll(_REPORT_INTERVAL_SECONDS)
+            if self._exchange.has_leader and self._exchange.has_absent_replica():
+                try:
+                    await self._read_tail(start)
+                except UnavailableError:  # A member that cannot read cannot commit either.
+                    self._exchange.voter_names = ()
+                await sleep_aligned(_VOTER_POLL_SECONDS)
 
     async def _serve_forever(self, start: EntryHeader) -> NoReturn:
         await retry_until_available(self._gateway.get_status, _START_POLL_SECONDS)
@@ -241,6 +256,7 @@ class ReplicaRuntime:
         self.last_restart = Restart("")
         self._status.set_status(SupervisorState.SERVING)
         await run_until_first_raises(
+            self._follow_voters(start),
             repeat_forever(self._eviction.remove_revoked_members, EVICTION_POLL_SECONDS),
             repeat_forever(Compaction(self._gateway).run_step, COMPACTION_INTERVAL_SECONDS),
         )
