@@ -22,15 +22,18 @@ SECOND_JOB = "demand"
 class JobWorld(World):
     """`checker` and `workload` are those of the default job."""
 
+    other_jobs = (SECOND_JOB,)
+
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        workload = Workload(self.generator)
-        workload.scales_by_site = dict.fromkeys(range(len(self.sites)), 3.0)
-        checker = Checker(self.nodes, workload, self.layout.min_survivors, SECOND_JOB)
-        # These two recognize a run by its digest, and the hooks that feed them know no job.
-        checker.shares, checker.sums = self.checker.shares, self.checker.sums
-        self.checkers[SECOND_JOB] = checker
-        self.workloads = {DEFAULT_JOB: self.workload, SECOND_JOB: workload}
+        self.workloads = {DEFAULT_JOB: self.workload}
+        for job in self.other_jobs:
+            self.workloads[job] = workload = Workload(self.generator)
+            workload.scales_by_site = dict.fromkeys(range(len(self.sites)), 3.0)
+            checker = Checker(self.nodes, workload, self.layout.min_survivors, job)
+            # These two recognize a run by its digest, and the hooks that feed them know no job.
+            checker.shares, checker.sums = self.checker.shares, self.checker.sums
+            self.checkers[job] = checker
         self.jobs_by_site = {}
         """By roster index, for the sites that do not run both jobs."""
         self.links_by_process = {}
@@ -85,7 +88,7 @@ class JobWorld(World):
         require(self.run_for(200, lambda: results), "liveness: a command has not returned")
         return results[0]
 
-    def create_second_job(self, **settings):
+    def create_second_job(self, job=SECOND_JOB, **settings):
         """It has another model, and by default the layout's settings."""
         layout, path = self.layout, self.federation.path / "second.safetensors"
         save_file({"weight": np.ones(layout.parameter_count + 1, np.float32)}, path)
@@ -93,7 +96,7 @@ class JobWorld(World):
         settings = {key: getattr(layout, key) for key in keys} | settings
         self.call_client(
             lambda client: create_job(
-                client, self.federation, SECOND_JOB, path, settings, accepts_disclosure=True
+                client, self.federation, job, path, settings, accepts_disclosure=True
             )
         )
 

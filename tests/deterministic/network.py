@@ -52,8 +52,15 @@ class Network:
         self._listeners, self._blocked_until = {}, {}
 
     def block_path(self, first, second, seconds):
-        end_time = max(self.scheduler.now + seconds, self._blocked_until.get((first, second), 0.0))
-        self._blocked_until[first, second] = self._blocked_until[second, first] = end_time
+        self.block_direction(first, second, seconds)
+        self.block_direction(second, first, seconds)
+
+    def block_direction(self, source, target, seconds):
+        end_time = max(self.scheduler.now + seconds, self._blocked_until.get((source, target), 0.0))
+        self._blocked_until[source, target] = end_time
+
+    def is_connected(self, first, second):
+        return self.is_reachable(first, second) and self.is_reachable(second, first)
 
     def is_reachable(self, source, target):
         now = self.scheduler.now
@@ -95,7 +102,7 @@ class Network:
         source = loop.machine
         target = source if host == "127.0.0.1" else self.machines_by_host[host]
         timeout_seconds = _SYN_RETRANSMISSION_SECONDS
-        while not self.is_reachable(source, target):
+        while not self.is_connected(source, target):
             await asyncio.sleep(timeout_seconds)
             timeout_seconds = min(2 * timeout_seconds, _MAX_RETRANSMISSION_SECONDS)
         await asyncio.sleep(2 * self.get_latency(source, target))

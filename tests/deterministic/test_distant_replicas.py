@@ -7,9 +7,11 @@ import pytest
 from secagg.coordinator import blob_pull, range_download, replication
 from secagg.coordinator.distances import Distances
 from secagg.coordinator.probes import Probes
+from secagg.protocol.jobs import DEFAULT_JOB
 from tests.deterministic import faults
 from tests.deterministic.environment import get_process_loop
 from tests.deterministic.federation import Layout
+from tests.deterministic.job_world import JobWorld
 from tests.deterministic.schedules import inject_fault, run_schedule, select_node
 from tests.deterministic.world import open_world
 
@@ -85,3 +87,22 @@ def test_link_that_slows_down_between_attempts_is_found_before_the_next():
 
         assert world.run_for(120, lambda: world.phase != "idle")
         assert world.leader is not leader
+
+
+class BusyJobsWorld(JobWorld):
+    other_jobs = tuple(f"job-{index}" for index in range(1, 8))
+
+
+def test_distant_replica_keeps_its_vote_beside_several_busy_jobs():
+    with open_world(0, Layout(site_count=3, sample_size=3), world_type=BusyJobsWorld) as world:
+        for job in world.other_jobs:
+            world.create_second_job(job)
+        near, distant = (node for node in world.nodes if node is not world.leader)
+        distant.latency = 0.05
+
+        assert not world.run_for(8, lambda: distant.name not in world.ledger.tail.voters)
+
+        for checker in world.checkers.values():
+            checker.is_abort_allowed = checker.is_exclusion_allowed = True
+        near.crash()
+        world.wait_for_more_versions(1, world.layout.round_seconds, [DEFAULT_JOB])

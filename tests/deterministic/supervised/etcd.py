@@ -88,8 +88,8 @@ class Cluster:
             self._scheduler.call_later(_TICK_SECONDS, self._tick)
 
     def _is_connected(self, first, second):
-        is_reachable = self._network.is_reachable(first.host, second.host)
-        return is_reachable and first.is_running and second.is_running
+        is_connected = self._network.is_connected(first.host, second.host)
+        return is_connected and first.is_running and second.is_running
 
     def _list_followers(self, member):
         voters = (item for item in self.members if item.id in self.peer_urls)
@@ -294,7 +294,7 @@ class EtcdService:
             require(sorted(urls) == sorted(peer_urls.values()), "etcd: one token, two clusters")
         else:  # The first peer that answers supplies the cluster's ID and the member's own.
             hosts = (self.network.machines_by_host[urlsplit(url).hostname] for url in sorted(urls))
-            reachable = (item for item in hosts if self.network.is_reachable(host, item))
+            reachable = (item for item in hosts if self.network.is_connected(host, item))
             peers = filter(None, map(self.find_member, reachable))
             peer = next((item for item in peers if item.is_running), None)
             if peer is None or sorted(peer.peer_urls.values()) != sorted(urls):
