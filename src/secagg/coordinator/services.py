@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NoReturn
 
-from secagg.concurrency import get_core_count
+from secagg.cluster.cpu_quota import get_usable_core_count
 from secagg.configuration import NodeDirectory, get_job_directory
 from secagg.coordinator.catalog import Catalog
 from secagg.coordinator.credentials import CredentialCache
@@ -62,7 +62,7 @@ class ProcessServices:
         self.links = ReplicaLinks(self.peers, is_worker=is_worker, is_isolated=self.is_read_only)
         self.health = self.links.health
         self.upload_memory = upload_memory or UploadMemory()
-        self.compute_pool = ThreadPoolExecutor(get_core_count())
+        self.compute_pool = ThreadPoolExecutor(get_usable_core_count())
         """For loops over the vector, which release the GIL."""
         self.blobs = BlobReplicator(
             BlobStore(directory.blob_directory), self.peers, should_hold_model=not is_worker

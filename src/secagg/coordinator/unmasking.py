@@ -12,7 +12,7 @@ import numpy as np
 from aiohttp import web
 from numpy.typing import NDArray
 
-from secagg.concurrency import get_core_count
+from secagg.cluster.cpu_quota import get_usable_core_count
 from secagg.configuration import NodeAddress
 from secagg.coordinator.http import create_response, read_body, send_bytes
 from secagg.coordinator.services import NodeServices
@@ -94,7 +94,7 @@ class _SeedRequest(Document, frozen=True):
 
 def _select_piece_words(seeds: MaskSeeds, total_word_count: int) -> int:
     """Return a divisor of `BLOCK_VALUES`."""
-    balanced_size = 4 * total_word_count * seeds.count // (2 * get_core_count())
+    balanced_size = 4 * total_word_count * seeds.count // (2 * get_usable_core_count())
     max_size = min(max(balanced_size, _MIN_PIECE_MASK_BYTES), _MAX_PIECE_MASK_BYTES)
     word_count = BLOCK_VALUES
     while word_count > _MIN_PIECE_WORDS and 4 * word_count * seeds.count > max_size:
@@ -297,7 +297,7 @@ async def remove_masks(
         await asyncio.gather(
             *(
                 loop.run_in_executor(services.compute_pool, queue.process_locally)
-                for _ in range(min(get_core_count(), len(queue.pieces)))
+                for _ in range(min(get_usable_core_count(), len(queue.pieces)))
             )
         )
     finally:

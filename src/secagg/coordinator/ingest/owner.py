@@ -11,9 +11,9 @@ from typing import NoReturn
 
 from aiohttp import WSMsgType, web
 
+from secagg.cluster.cpu_quota import get_usable_core_count
 from secagg.concurrency import (
     Notifier,
-    get_core_count,
     get_monotonic_time,
     run_until_first_raises,
     run_until_first_returns,
@@ -195,7 +195,9 @@ class IngestOwner:
             cpu_load = report.cpu_load + sum(self._worker_cpu_loads.values())
             self._worker_cpu_loads.clear()
             idle_fraction = get_available_fraction(
-                meter.measure_idle_fraction(), cpu_load / get_core_count(), report.step_seconds
+                meter.measure_idle_fraction(),
+                cpu_load / get_usable_core_count(),
+                report.step_seconds,
             )
             is_link_full = self._services.health.latencies.is_link_full
             for budget in (self._upload_budget, self._download_budget):
