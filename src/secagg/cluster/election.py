@@ -173,13 +173,15 @@ class ElectingGateway(EtcdGateway):
         message = encode_timeout_now(status.member_id, term + 1 + 2 * count)
         await self._send_raft_message(name, status.cluster_id, status.version, message)
 
+    async def wait_for_peer_port(self, name: str) -> tuple[Mapping[str, str], bytes]:
+        """Return the headers and the body of the member's list of members."""
+        request = functools.partial(self._request_peer_port, name, "GET", "members")
+        return await retry_until_available(request, _START_POLL_SECONDS)
+
     async def start_first_election(self, member_names: Collection[str]) -> None:
         """For a new cluster, whose members serve no client before they have a leader."""
         for name in sorted(member_names, key=lambda name: name == self._name):
-            headers, body = await retry_until_available(
-                functools.partial(self._request_peer_port, name, "GET", "members"),
-                _START_POLL_SECONDS,
-            )
+            headers, body = await self.wait_for_peer_port(name)
         member_ids = {item.name: item.id for item in msgspec.json.decode(body, type=list[_Member])}
         version = ".".join(map(str, read_etcd_version()))
         message = encode_timeout_now(member_ids[self._name], _INITIAL_TERM)

@@ -28,7 +28,10 @@ STOP_TIMEOUT_SECONDS = 0.5
 """Enough for a leadership transfer. SIGKILL may follow, because the directory is discarded."""
 MAX_LOG_BYTES = 2 << 20
 
-_ENVIRONMENT_FAILURES = ("address already in use", "cannot assign requested", "no space left")
+NO_SPACE_FAILURE = "no space left"
+_ENVIRONMENT_FAILURES = ("address already in use", "cannot assign requested", NO_SPACE_FAILURE)
+_LAST_LINE_COUNT = 100
+"""A stack trace may follow the line with the cause."""
 
 
 def runs_etcd_member(config: NodeConfig) -> bool:
@@ -110,7 +113,7 @@ class _LogFileHandler(logging.handlers.RotatingFileHandler):
 class EtcdProcess:
     def __init__(self, process: asyncio.subprocess.Process, log_path: Path) -> None:
         self._process = process
-        self._last_lines: deque[str] = deque(maxlen=4)
+        self._last_lines: deque[str] = deque(maxlen=_LAST_LINE_COUNT)
         self.log_task = asyncio.create_task(self._copy_output(log_path))
 
     async def _copy_output(self, log_path: Path) -> None:

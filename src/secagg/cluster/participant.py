@@ -25,7 +25,12 @@ from secagg.cluster.rebuild_rules import LedgerSummary
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.cluster.reports import ReportExchange
 from secagg.cluster.runtime import Launch, ReplicaRuntime
-from secagg.concurrency import Notifier, run_in_thread_to_completion, run_until_first_returns
+from secagg.concurrency import (
+    Notifier,
+    get_monotonic_time,
+    run_in_thread_to_completion,
+    run_until_first_returns,
+)
 from secagg.configuration import NodeConfig
 from secagg.errors import UnavailableError
 from secagg.storage.ledger.chain import knows_recoveries, select_head
@@ -36,6 +41,9 @@ logger = logging.getLogger(__name__)
 
 _NONCE_BYTES = 16
 _JOIN_TIMEOUT_SECONDS = 10.0
+_MAX_YIELD_SECONDS = 15.0
+"""How long a join waits for that of another replica, which may keep failing."""
+_YIELD_POLL_SECONDS = 0.3
 
 
 class Participant:
@@ -139,14 +147,32 @@ class Participant:
                 await self._leave_other_history(start, names)
                 await self._catch_up(start, names)
             version = await asyncio.to_thread(read_etcd_version)
-            peer_urls = await self._peers.send_request(
-                random.choice(names),
-                JoinRequest(self._config.address, start.id, version),
-                dict[str, str],
-                _JOIN_TIMEOUT_SECONDS,
-            )
+            try:
+                await self._wait_for_other_joins()
+                peer_urls = await self._peers.send_request(
+                    random.choice(names),
+                    JoinRequest(self._config.address, start.id, version),
+                    dict[str, str],
+                    _JOIN_TIMEOUT_SECONDS,
+                )
+            except BaseException:
+                exchange.is_joining = False
+                raise
             logger.info("joining generation %d", start.id.generation)
             self._runtime.enter_generation(Launch(start, peer_urls, is_new_cluster=False))
+
+    async def _wait_for_other_joins(self) -> None:
+        """A new etcd member queries its peers before it answers them, so two block each other."""
+        exchange = self._exchange
+        end_time = get_monotonic_time() + _MAX_YIELD_SECONDS
+        while len(self._config.replicas) > exchange.majority_size + 1:
+            exchange.is_joining = True
+            await exchange.collect_reports()
+            has_rival = any(report.is_joining for report in exchange.list_peer_reports())
+            if not has_rival or get_monotonic_time() > end_time:
+                return
+            exchange.is_joining = False
+            await asyncio.sleep(random.uniform(0.2, 1.8) * _YIELD_POLL_SECONDS)
 
     async def reject_own_recovery(self) -> None:
         """One replica of a serving majority suffices, because this one may not reach the others."""

@@ -32,6 +32,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """It has a leader, and `running_names` includes a majority of the ledger's voters."""
     is_coordinating: bool = False
     """It runs a rebuild. It says so before it asks, so that one of two sees the other."""
+    is_joining: bool = False
+    """It is about to join, or its etcd does not answer peers yet. It says so before it asks."""
     is_restart_planned: bool = False
     """It will restart its etcd once no replica with a lower name plans the same."""
     rejected_ids: frozenset[bytes] = frozenset()

@@ -56,6 +56,7 @@ class ReportExchange:
         self.voter_names: Collection[str] = ()
         """Those of the newest entry in etcd. They are current only while a replica is absent."""
         self.is_coordinating = False
+        self.is_joining = False
         self.is_restart_planned = False
         self.deferred_names: set[str] = set()
         """The successors that may join only after the planned restart. No report has them."""
@@ -68,6 +69,7 @@ class ReportExchange:
             running_names=self.list_running_names(),
             can_release=self.has_leader and self.has_running_voters(),
             is_coordinating=self.is_coordinating,
+            is_joining=self.is_joining,
             is_restart_planned=self.is_restart_planned,
             rejected_ids=self._disk.rejected_ids,
             acknowledged_id=self._disk.evidence.acknowledged_entry.read_id(),

@@ -21,7 +21,7 @@ from secagg.cluster.heartbeats import HangDetector
 from secagg.cluster.peer_messages import Report
 from secagg.cluster.rebuild_rules import get_majority_size
 from secagg.cluster.reports import ReportExchange
-from secagg.concurrency import run_until_first_returns, sleep_aligned
+from secagg.concurrency import get_monotonic_time, run_until_first_returns, sleep_aligned
 from secagg.configuration import NodeDirectory
 from secagg.errors import UnavailableError
 from secagg.protocol.health import MIN_PROBE_BYTES, PROBE_SECONDS
@@ -33,6 +33,8 @@ MIN_LEADERLESS_SECONDS = 15.0
 _MAX_YIELD_SECONDS = 30.0
 """How long a planned restart waits for the peers that restart first, or that cannot run."""
 _POLL_SECONDS = 0.5
+_MAX_STEP_SECONDS = 2.0
+"""A longer step may include a pause of this process."""
 _HANG_POLL_SECONDS = 8.0
 _RESIGNATION_SECONDS = 1.8
 """The others elect a leader meanwhile, because a join needs one."""
@@ -141,12 +143,14 @@ class RestartCauses:
         exchange = self._exchange
         leaderless_seconds = 0.0
         while True:
+            started_at = get_monotonic_time()
             await exchange.wait_for_next_poll(_POLL_SECONDS)
             exchange.has_leader = await is_member_healthy(self._gateway)
             if exchange.has_leader:
                 self._max_leaderless_seconds = MIN_LEADERLESS_SECONDS
             is_stuck = not exchange.has_leader and exchange.has_running_majority()
-            leaderless_seconds = leaderless_seconds + _POLL_SECONDS if is_stuck else 0.0
+            seconds = min(get_monotonic_time() - started_at, _MAX_STEP_SECONDS)
+            leaderless_seconds = leaderless_seconds + seconds if is_stuck else 0.0
             if (
                 leaderless_seconds >= self._max_leaderless_seconds
                 and exchange.has_quorum_of_peers()

@@ -15,7 +15,12 @@ from typing import NoReturn
 
 from secagg.cluster.disk_evidence import DiskEvidence
 from secagg.cluster.election import ElectingGateway
-from secagg.cluster.etcd_process import EtcdProcess, build_etcd_command, start_etcd
+from secagg.cluster.etcd_process import (
+    NO_SPACE_FAILURE,
+    EtcdProcess,
+    build_etcd_command,
+    start_etcd,
+)
 from secagg.cluster.eviction import EVICTION_POLL_SECONDS, Eviction
 from secagg.cluster.maintenance import COMPACTION_INTERVAL_SECONDS, Compaction
 from secagg.cluster.membership import format_cluster_flags
@@ -98,6 +103,8 @@ class ReplicaRuntime:
         """Its value is the name of the start entry, or `_READ_ONLY`."""
         self.etcd: TaskSwitch[Launch] = TaskSwitch(self._run_member)
         self._damage_time = -_REPEATED_DAMAGE_SECONDS
+        self._is_launch_pending = False
+        """Whether the last new cluster of this replica has had no leader yet."""
         self.last_restart = Restart("")
         """Why etcd last stopped by itself, until it has served again."""
 
@@ -108,18 +115,31 @@ class ReplicaRuntime:
         return self._children.requested == str(start.id)
 
     def enter_generation(self, launch: Launch) -> None:
-        """Children of the same generation keep running. They need no etcd to acknowledge."""
+        """Children of the same generation keep running. They need no etcd to acknowledge.
+
+        After a failed launch, the children serve reads until the new cluster has a leader.
+        Otherwise a series of failing rebuilds would keep restarting them.
+        """
         self._evidence.enter_generation(launch.start)
-        self._children.request_task(str(launch.start.id))
+        if launch.is_new_cluster and self._is_launch_pending:
+            self.update_read_only_children()
+        else:
+            self._children.request_task(str(launch.start.id))
+        self._is_launch_pending = launch.is_new_cluster
         self.etcd.request_task(launch)
         self._exchange.start, self._exchange.voter_names = launch.start, launch.start.members
         state = SupervisorState.STARTING if launch.is_new_cluster else SupervisorState.REJOINING
         self._status.set_status(state, self.last_restart.reason or "catching up with the quorum")
 
+    def _confirm_launch(self, start: EntryHeader) -> None:
+        if self._is_launch_pending and self._exchange.start == start:
+            self._is_launch_pending = False
+            self._children.request_task(str(start.id))
+
     async def leave_generation(self) -> None:
         """Return once no process can acknowledge an entry or write to the ledger."""
         self.etcd.request_task(None)
-        self._exchange.start = None
+        self._exchange.start, self._exchange.is_joining = None, False
         if self._children.requested != _READ_ONLY:
             self._children.request_task(None)
         await self._children.wait_until_stopped(ignored=_READ_ONLY)
@@ -143,7 +163,7 @@ class ReplicaRuntime:
         except (UnavailableError, OSError) as error:
             restart = Restart(f"etcd cannot start: {error}")
         finally:
-            self._exchange.start = None
+            self._exchange.start, self._exchange.is_joining = None, False
             self._exchange.has_leader = self._exchange.is_restart_planned = False
             await self._delete_etcd_directory()
         logger.warning("the etcd member stopped: %s", restart.reason)
@@ -198,13 +218,15 @@ class ReplicaRuntime:
                 self._wait_for_other_generation(launch.start),
                 self._restart_causes.wait_for_any(),
                 self._serve_forever(launch.start),
-                self._start_first_election(launch),
+                self._finish_launch(launch),
             )
 
     async def _wait_for_exit(self, process: EtcdProcess) -> Restart:
         if (exit_code := await process.wait_for_exit()) == 0:  # A signal gives another code.
             return Restart("its peers have removed it")
         cause = process.find_environment_failure() or f"see {self._path / 'etcd.log'}"
+        if cause == NO_SPACE_FAILURE:  # A start entry needs far less space than etcd's log.
+            self._exchange.record_store_failure()
         return Restart(f"etcd exited with exit_code={exit_code} ({cause})")
 
     async def _wait_for_store_damage(self) -> Restart:
@@ -217,7 +239,9 @@ class ReplicaRuntime:
     async def _wait_for_other_generation(self, start: EntryHeader) -> Restart:
         """This also keeps the peers' reports current."""
         while True:
-            await self._exchange.collect_reports()
+            reports = await self._exchange.collect_reports()
+            if any(item.has_leader and item.start == start for item in reports.values()):
+                self._confirm_launch(start)
             forecast = self._exchange.find_joinable_generation() or start
             if self._exchange.find_running_generation() not in (start, None) or (
                 forecast.position > start.position
@@ -226,8 +250,12 @@ class ReplicaRuntime:
                 return Restart("the other replicas have started another generation")
             await self._exchange.wait_for_next_poll(_REPORT_INTERVAL_SECONDS)
 
-    async def _start_first_election(self, launch: Launch) -> NoReturn:
-        if launch.is_new_cluster and self._directory.config.name == min(launch.peer_urls):
+    async def _finish_launch(self, launch: Launch) -> NoReturn:
+        name = self._directory.config.name
+        if self._exchange.is_joining:
+            await self._gateway.wait_for_peer_port(name)
+            self._exchange.is_joining = False
+        elif launch.is_new_cluster and name == min(launch.peer_urls):
             await self._gateway.start_first_election(launch.peer_urls.keys())
         await wait_until_cancelled()
 
@@ -253,6 +281,7 @@ class ReplicaRuntime:
         await retry_until_available(self._gateway.get_status, _START_POLL_SECONDS)
         await retry_until_available(lambda: self._read_tail(start), _START_POLL_SECONDS)
         self._exchange.has_leader = True
+        self._confirm_launch(start)
         self.last_restart = Restart("")
         self._status.set_status(SupervisorState.SERVING)
         await run_until_first_raises(

@@ -332,13 +332,8 @@ class Leadership:
             self._hub.set_epoch(0)
 
     async def _load_released_states(self) -> dict[str, bytes]:
-        """These states let the node's workers serve published versions without a quorum.
-
-        A recovery may have discarded an earlier generation's state, so a replica that has joined a
-        later generation waits for its leader instead.
-        """
-        entry = self._ledger.released
-        if entry and (self._services.is_read_only or self._ledger.is_in_generation(entry)):
+        """These states let the node's workers serve published versions without a quorum."""
+        if (entry := self._ledger.released) and self._ledger.can_serve_released():
             states = entry.states
             with contextlib.suppress(UnavailableError):  # The other jobs then wait for a leader.
                 states = await self._ledger.load_states(entry)

@@ -126,6 +126,21 @@ class LedgerReplica:
     def is_in_generation(self, entry: Entry) -> bool:
         return entry.generation_digest == self._generation_digest
 
+    def can_serve_released(self) -> bool:
+        """Whether no recovery that this replica may know of has discarded `released`.
+
+        A replica that has joined lacks the start entry, and waits for its leader instead.
+        """
+        if (entry := self.released) is None or self.is_in_generation(entry):
+            return entry is not None
+        if self._start_id is not None:
+            start = self._start_entry
+            return start is not None and start.recovery_ids == entry.recovery_ids
+        return not entry.recovery_ids or not any(
+            header.is_start and set(header.recovery_ids) > set(entry.recovery_ids)
+            for header in self._other_headers.values()
+        )
+
     async def load_initial_entry(self) -> Entry:
         """Return the tail of a store that has no record yet."""
         if self._start_id is not None:
