@@ -6,6 +6,8 @@ Every decision comes from `secagg.cluster.rebuild_rules`. The model supplies the
 
 - etcd orders the entries of a generation. It may commit at any time after its launch, even without
   a quorum, and the leader may then add or remove any one member. That covers every removal timeout.
+- There is no network and no clock. An entry or a report may take any route, and a rebuild may begin
+  at any time, also beside running replicas. That covers every relay and every timeout of a stall.
 - Each step is one replica's durable write or one message, and any step may be omitted for ever,
   which is a crash before it. A restart is part of that replica's next step.
 - A minority of the disks is faulty. Such a disk returns its `disk` mask and any other entries. Once
@@ -52,6 +54,8 @@ class Safeguard(enum.Enum):
     COUNT_VOTERS = "Only members of both an entry and its predecessor count."
     REMOVE_IN_TWO_STEPS = "A replica stops voting one entry before it stops being a member."
     FIX_QUORUM_ONCE = "The token of a recovery names one majority, and never another."
+    POLL_FOR_JOIN = "A peer that vouches for a running majority polls it after the join began."
+    MARK_WHOLE_CHAIN = "An empty disk counts as a ledger only once it has the whole chain."
 
 
 class Bounds(NamedTuple):
@@ -295,7 +299,7 @@ class Model:
 
     def _write_entries(self, state, index, mask, *, is_partial=False):
         replica = state.replicas[index]
-        is_wiped = replica.is_wiped and is_partial
+        is_wiped = replica.is_wiped and is_partial and self._has(Safeguard.MARK_WHOLE_CHAIN)
         if replica.is_faulty or (not mask & ~replica.disk and is_wiped == replica.is_wiped):
             return state
         return update_replica(state, index, disk=replica.disk | mask, is_wiped=is_wiped)
@@ -415,6 +419,8 @@ class Model:
             start = rules.find_running_generation(
                 [headers[state.replicas[j].running] for j in peers], len(self._names)
             )
+            if start is None and peers and not self._has(Safeguard.POLL_FOR_JOIN):
+                start = headers[state.replicas[peers[0]].running]  # It once saw a majority.
             if start is None or replica.running == get_index(start):
                 continue
             summary = self._create_summary(headers, replica.disk)

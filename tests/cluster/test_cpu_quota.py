@@ -1,4 +1,4 @@
-"""`worker_count=auto` obeys the CPU quota of either version of control groups."""
+"""`worker_count=auto` and the thread pools obey the CPU quota of any control group."""
 
 import asyncio
 from types import SimpleNamespace
@@ -9,7 +9,9 @@ from secagg.cluster import cpu_quota
 from secagg.cluster.cpu_quota import get_usable_core_count, get_usable_memory_size
 from secagg.concurrency import Notifier, run_until_first_returns
 from secagg.coordinator import worker_count
+from secagg.coordinator.services import ProcessServices
 from secagg.coordinator.supervisor import main
+from tests.deterministic.federation import Layout, write_federation
 from tests.support.federations import create_small_federation
 
 
@@ -130,3 +132,16 @@ def test_memory_size_obeys_the_smallest_limit(tmp_path, membership, files):
     write_groups(tmp_path, membership, files)
 
     assert get_usable_memory_size(tmp_path) == 2**20
+
+
+def test_compute_pool_has_one_thread_for_each_usable_core(tmp_path, monkeypatch):
+    monkeypatch.setattr(cpu_quota, "_iterate_group_directories", lambda *_: [tmp_path])
+    (tmp_path / "cpu.max").write_text("50000 100000")
+    node = write_federation(Layout(), tmp_path / "federation")[0].node_directories[0]
+
+    async def count_threads():
+        services = ProcessServices(node, is_worker=False)
+        await services.peers.client.close()
+        return services.compute_pool._max_workers
+
+    assert asyncio.run(count_threads()) == 1

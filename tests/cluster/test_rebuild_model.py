@@ -56,6 +56,8 @@ def find_counterexample(bounds, first_seed):
         (Safeguard.FENCE_GENERATION, Bounds(3, 4, **PLAIN), 36),
         (Safeguard.COUNT_VOTERS, Bounds(3, 4, **PLAIN), 1619),
         (Safeguard.REMOVE_IN_TWO_STEPS, Bounds(3, 4, **PLAIN), 45),
+        (Safeguard.POLL_FOR_JOIN, Bounds(3, 4, **PLAIN), 338),
+        (Safeguard.MARK_WHOLE_CHAIN, Bounds(3, 3, 1, **PLAIN), 13737),
     ],
     ids=lambda value: getattr(value, "name", ""),
 )
@@ -148,6 +150,15 @@ def test_search_fails_without_a_rule(monkeypatch, name, replacement, bounds, fir
         skip_failed_generations(monkeypatch)
 
     assert find_counterexample(bounds, first_seed)
+
+
+def test_search_fails_if_a_removed_replica_stands_in_for_an_absent_member(monkeypatch):
+    """Even beside a verified disk. Two members with one rolled-back disk later miss the result."""
+    skip_failed_generations(monkeypatch)
+    monkeypatch.setattr(rules, "is_visible_to_groups", lambda names, _, size: len(names) >= size)
+    monkeypatch.setattr(Model, "_check_members_suffice", lambda *_: None)
+
+    assert find_counterexample(Bounds(3, 3, **PLAIN, has_all_members=False), 0)
 
 
 def test_search_fails_unless_a_recovery_outranks_later_generations(monkeypatch):

@@ -105,6 +105,7 @@ class Participant:
             self._stored_start = start.header
 
     async def _store_start(self, start: Entry, source_names: Sequence[str]) -> None:
+        source_names = sorted(source_names, key=lambda name: name not in self._exchange.reports)
         for entry_id in (start.previous, *start.header.state_entry_ids):
             await self._copy_chain(entry_id, source_names)
         await self._write_entries([start])
@@ -226,7 +227,7 @@ class Participant:
         newest = head or start
         for entry_id in (newest.previous, *newest.state_entry_ids, head.id if head else None):
             try:
-                await self._copy_chain(entry_id, names)
+                await self._copy_chain(entry_id, list(summaries))  # The first to answer first.
             except (
                 MissingEntryError,
                 OSError,

@@ -90,7 +90,9 @@ class RebuildCoordinator:
                 is_needed = exchange.start is None and not is_joinable
             if is_needed:
                 request = OfferRequest(self._config.address, is_forced)
-                source_names = (*sorted(names), *sorted(summaries.keys() - names))
+                # Every participant reaches this replica, but may not reach the others.
+                ranks = {name: (name != self._config.name, name not in names) for name in summaries}
+                source_names = tuple(sorted(sorted(summaries), key=ranks.__getitem__))
                 steps = self._run_steps(request, names, source_names)
                 await run_until_first_returns(steps, self._watch_replicas(names))
             return is_needed

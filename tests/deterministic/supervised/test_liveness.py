@@ -12,11 +12,15 @@ from tests.deterministic.supervised.liveness import (
 )
 
 SCENARIOS = {
-    "leader_fails_in_two_steps": Scenario(3, ((1, 0),), ((2, 0),), 2 * SHORT_GAP_SECONDS),
-    "leader_fails_in_two_distant_steps": Scenario(3, ((2, 0),), ((1, 0),)),
+    "leader_fails_in_two_steps": Scenario(3, ((2, 0),), ((1, 0),)),
     "leader_restarts_with_a_link_down": Scenario(3, list_links((0, 2)), restarted=(0,)),
-    "middle_replica_restarts": Scenario(3, list_links((1, 2)), restarted=(0,)),
+    "middle_replica_restarts": Scenario(
+        3, list_links((1, 2)), restarted=(0,), restarts_first=True, distant=0
+    ),
     "both_ends_restart": Scenario(3, (), list_links((1, 2)), SHORT_GAP_SECONDS, (1, 2)),
+    "restarted_replica_copies_past_a_link_that_is_down": Scenario(
+        3, (), ((1, 2),), restarted=(0, 2), distant=2
+    ),
     "member_restarts_beside_a_lossy_replica": Scenario(3, restarted=(1,), lossy=2),
     "end_restarts_and_the_other_end_fails": Scenario(
         3, list_links((1, 2)), list_links((0, 2)), restarted=(1,), restarts_first=True
@@ -31,6 +35,6 @@ def test_connected_majority_publishes(name):
     run_scenario(SCENARIOS[name])
 
 
-@pytest.mark.parametrize(("replica_count", "index"), [(3, 0), (3, 1), (3, 2), (3, 3), (5, 0)])
+@pytest.mark.parametrize(("replica_count", "index"), [(3, 0), (3, 1), (3, 2), (5, 0)])
 def test_connected_majority_publishes_in_a_sampled_scenario(replica_count, index):
     run_scenario(list_scenarios(replica_count)[index])

@@ -1,4 +1,4 @@
-"""Joins take turns, and reads continue while rebuilds fail."""
+"""Joins take turns, reads continue while rebuilds fail, and some restarts wait for a member."""
 
 import asyncio
 import contextlib
@@ -10,7 +10,7 @@ from secagg.errors import UnavailableError
 from tests.deterministic import faults
 from tests.deterministic.supervised import faults as node_faults
 from tests.deterministic.supervised import procedures
-from tests.deterministic.supervised.test_staged_faults import open_idle_world
+from tests.deterministic.supervised.test_staged_faults import confirm_command, open_idle_world
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -79,3 +79,54 @@ def test_replica_serves_reads_beside_an_etcd_that_cannot_start():
         assert count_failed_reads(world, 20) == 0
         assert reader.loops["core"] is core
         procedures.wait_until_healed(world, [reader, failing], timeout_seconds=45)
+
+
+def fail_members_before_a_return(world, nodes):
+    """Like the next function, this returns the replicas that stay down."""
+    *_, returning = nodes
+    remove_replica(world, returning)
+    for node in (absent := nodes[: len(nodes) // 2]):
+        node.lose_power()
+    returning.boot()
+    return absent
+
+
+def restart_all_but_one(world, nodes):
+    for node in nodes:
+        node.lose_power()
+    for node in nodes[1:]:
+        node.boot()
+    return nodes[:1]
+
+
+class MajorityWaitsError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=MajorityWaitsError,
+    reason="HANG-110: with one rolled-back disk, the same rebuild would lose a write",
+)
+@pytest.mark.parametrize(
+    ("inject_faults", "replica_count"),
+    [
+        (fail_members_before_a_return, 3),
+        (fail_members_before_a_return, 5),
+        (restart_all_but_one, 3),
+    ],
+)
+def test_running_majority_continues_without_a_member(inject_faults, replica_count):
+    """The faults wait for no membership. The return of one member must end any wait."""
+    with open_idle_world(replica_count) as (world, nodes):
+        absent = inject_faults(world, nodes)
+        released = world.ledger.released
+        has_continued = world.run_for(30, lambda: world.ledger.released is not released)
+
+        absent[0].boot()
+
+        running = [node for node in nodes if node not in absent[1:]]
+        procedures.wait_until_healed(world, running, timeout_seconds=30)
+        confirm_command(world)
+    if not has_continued:
+        raise MajorityWaitsError
