@@ -158,7 +158,7 @@ def test_search_fails_if_a_removed_replica_stands_in_for_an_absent_member(monkey
     monkeypatch.setattr(rules, "is_visible_to_groups", lambda names, _, size: len(names) >= size)
     monkeypatch.setattr(Model, "_check_members_suffice", lambda *_: None)
 
-    assert find_counterexample(Bounds(3, 3, **PLAIN, has_all_members=False), 0)
+    assert find_counterexample(Bounds(3, 3, **PLAIN, has_all_members=False), 4863)
 
 
 def test_search_fails_unless_a_recovery_outranks_later_generations(monkeypatch):
