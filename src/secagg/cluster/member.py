@@ -194,6 +194,8 @@ class ReplicaMember:
     async def _create_offer(self, request: messages.OfferRequest) -> messages.Offer:
         """A replica that reaches only a part of a working quorum must not stop that quorum."""
         self._check_address(request.sender)
+        if (start := self._exchange.start) and start.id not in request.known_start_ids:
+            raise UnavailableError("it has entered a generation meanwhile")
         if not request.is_forced and await self._can_release_without(request.sender.name):
             raise UnavailableError(f"it runs in a quorum that {request.sender.name} does not reach")
         return await self._participant.create_offer()

@@ -65,6 +65,8 @@ class OfferRequest(Request, frozen=True):
     sender: NodeAddress
     is_forced: bool = False
     """Stop even a working quorum."""
+    known_start_ids: frozenset[EntryId] = frozenset()
+    """Of the generations that the sender saw running. A delayed request must not stop a new one."""
 
 
 class Offer(msgspec.Struct, frozen=True):

@@ -78,7 +78,8 @@ class ProgressWatchdog:
         running_names = {name for name, report in exchange.reports.items() if report.start}
         is_electing = len(running_names.intersection(plan.head.voters)) >= exchange.majority_size
         timeout_seconds = ELECTION_TIMEOUT_SECONDS if is_electing else JOIN_TIMEOUT_SECONDS
-        timeout_seconds *= self._timeout_factor
+        # A removed replica is the likeliest to have a bad link, and would delay the others.
+        timeout_seconds *= self._timeout_factor * (1 if exchange.name in plan.members else 2)
         self._stalled_seconds += seconds
         if self._stalled_seconds < timeout_seconds:
             return
@@ -87,7 +88,7 @@ class ProgressWatchdog:
         await asyncio.sleep(random.uniform(0.0, _POLL_SECONDS))
         warn_once(logger, f"no entry could be released for {timeout_seconds:g} s; rebuilding")
         try:
-            if await self._coordinator.attempt_rebuild(is_stalled=True):
+            if await self._coordinator.attempt_rebuild(stalled_plan=plan):
                 self._timeout_factor *= 2
         except (UnavailableError, OSError) as error:
             warn_once(logger, f"cannot rebuild yet: {error}")

@@ -62,13 +62,16 @@ class RebuildCoordinator:
         self._exchange = exchange
         self._handle_request = handle_request
 
-    async def attempt_rebuild(self, *, is_forced: bool = False, is_stalled: bool = False) -> bool:
+    async def attempt_rebuild(
+        self, *, is_forced: bool = False, stalled_plan: RebuildPlan | None = None
+    ) -> bool:
         """Rebuild with the replicas of the last reports, or raise `UnavailableError`.
 
-        Return False if the rebuild has become unnecessary. With `is_stalled`, running members of
-        etcd do not make it so, unless they can release an entry.
+        Return False if the rebuild has become unnecessary. With the forecast of a stall, running
+        members of etcd do not make it so, unless they can release an entry or have rebuilt since.
         """
         exchange = self._exchange
+        start_ids = frozenset(item.start.id for item in exchange.reports.values() if item.start)
         summaries = await exchange.collect_summaries()
         if len(summaries) >= exchange.majority_size and self._disk.token.name_quorum(summaries):
             summaries = await exchange.collect_summaries()
@@ -83,13 +86,14 @@ class RebuildCoordinator:
             await exchange.collect_reports(reachable_names)
             if any(report.is_coordinating for report in exchange.list_peer_reports()):
                 raise UnavailableError("another replica rebuilds the cluster")
-            if is_stalled:
-                is_needed = not exchange.can_any_release()
+            if stalled_plan is not None:
+                is_same_stall = forecast.generation == stalled_plan.generation
+                is_needed = is_same_stall and not exchange.can_any_release()
             else:
                 is_joinable = not is_forced and exchange.find_running_generation()
                 is_needed = exchange.start is None and not is_joinable
             if is_needed:
-                request = OfferRequest(self._config.address, is_forced)
+                request = OfferRequest(self._config.address, is_forced, start_ids)
                 # Every participant reaches this replica, but may not reach the others.
                 ranks = {name: (name != self._config.name, name not in names) for name in summaries}
                 source_names = tuple(sorted(sorted(summaries), key=ranks.__getitem__))

@@ -35,7 +35,7 @@ class ReportExchange:
         peers: PeerClient,
         get_degradations: Callable[[], Degradations],
     ) -> None:
-        self._name = config.name
+        self.name = config.name
         self._replica_names = [replica.name for replica in config.replicas]
         self._disk = disk
         self._peers = peers
@@ -63,7 +63,7 @@ class ReportExchange:
 
     def create_report(self) -> Report:
         return Report(
-            name=self._name,
+            name=self.name,
             start=self.start,
             has_leader=self.has_leader,
             running_names=self.list_running_names(),
@@ -82,11 +82,11 @@ class ReportExchange:
         request = ReportRequest(self.is_steady())
         replies = await self._peers.request_all(names, request, Report, REPORT_TIMEOUT_SECONDS)
         reports = {name: report for name, report in replies.items() if report.name == name}
-        self.reports = reports | {self._name: self.create_report()}
+        self.reports = reports | {self.name: self.create_report()}
         return self.reports
 
     def list_peer_reports(self) -> list[Report]:
-        return [report for name, report in sorted(self.reports.items()) if name != self._name]
+        return [report for name, report in sorted(self.reports.items()) if name != self.name]
 
     def find_running_generation(self) -> EntryHeader | None:
         """Return the start entry of the generation in which a majority of the others runs."""
@@ -96,9 +96,7 @@ class ReportExchange:
     def _find_witness(self) -> Report | None:
         """Return a peer that has seen a majority run in its generation, without this replica."""
         reports = self.list_peer_reports()
-        witnesses = (
-            r for r in reports if len(r.running_names - {self._name}) >= self.majority_size
-        )
+        witnesses = (r for r in reports if len(r.running_names - {self.name}) >= self.majority_size)
         return next(witnesses, None)
 
     def find_joinable_generation(self) -> EntryHeader | None:
@@ -117,13 +115,13 @@ class ReportExchange:
         reports = await self._peers.send_request(
             witness.name, PeerReportsRequest(), list[Report], CONNECTION_TIMEOUT_SECONDS
         )
-        starts = (report.start for report in reports if report.name != self._name)
+        starts = (report.start for report in reports if report.name != self.name)
         return rebuild_rules.find_running_generation(starts, len(self._replica_names))
 
     def list_running_names(self) -> frozenset[str]:
         """Return the replicas whose etcd runs in this replica's generation, this one included."""
         names = (report.name for report in self.list_peer_reports() if report.start == self.start)
-        return frozenset((self._name, *names) if self.start else ())
+        return frozenset((self.name, *names) if self.start else ())
 
     def has_running_majority(self) -> bool:
         return len(self.list_running_names()) >= self.majority_size
@@ -202,7 +200,7 @@ class ReportExchange:
             self._peers.fetch_summaries(self.reports.keys()), self.create_summary()
         )
         self._peer_summaries = summaries
-        return summaries | {self._name: own_summary}
+        return summaries | {self.name: own_summary}
 
     async def forecast_rebuild(self) -> RebuildPlan | None:
         plan = rebuild_rules.plan_rebuild(self._replica_names, await self.collect_summaries())

@@ -56,6 +56,7 @@ logger = logging.getLogger(__name__)
 _START_POLL_SECONDS = 0.03
 _REPORT_INTERVAL_SECONDS = 0.5
 _DIRECTORY_POLL_SECONDS = _VOTER_POLL_SECONDS = 1.0
+_VOTER_TIMEOUT_SECONDS = 2.0
 _BOOTSTRAP_STAGGER_SECONDS = 0.1
 """A new etcd member queries its peers before it answers them, with a timeout of 1 s each."""
 _REPEATED_DAMAGE_SECONDS = 60.0
@@ -218,6 +219,7 @@ class ReplicaRuntime:
                 self._wait_for_other_generation(launch.start),
                 self._restart_causes.wait_for_any(),
                 self._serve_forever(launch.start),
+                self._follow_voters(launch.start),
                 self._finish_launch(launch),
             )
 
@@ -268,12 +270,14 @@ class ReplicaRuntime:
             self._exchange.voter_names = tail.voters if tail else start.members
 
     async def _follow_voters(self, start: EntryHeader) -> NoReturn:
+        """A member keeps its leader while small heartbeats arrive, even if no entry does."""
         while True:
             await self._exchange.wait_for_next_poll(_REPORT_INTERVAL_SECONDS)
             if self._exchange.has_leader and self._exchange.has_absent_replica():
                 try:
-                    await self._read_tail(start)
-                except UnavailableError:  # A member that cannot read cannot commit either.
+                    async with asyncio.timeout(_VOTER_TIMEOUT_SECONDS):
+                        await self._read_tail(start)
+                except (UnavailableError, TimeoutError):  # Such a member cannot commit either.
                     self._exchange.voter_names = ()
                 await sleep_aligned(_VOTER_POLL_SECONDS)
 
@@ -285,7 +289,6 @@ class ReplicaRuntime:
         self.last_restart = Restart("")
         self._status.set_status(SupervisorState.SERVING)
         await run_until_first_raises(
-            self._follow_voters(start),
             repeat_forever(self._eviction.remove_revoked_members, EVICTION_POLL_SECONDS),
             repeat_forever(Compaction(self._gateway).run_step, COMPACTION_INTERVAL_SECONDS),
         )

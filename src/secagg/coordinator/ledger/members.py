@@ -12,6 +12,8 @@ MAX_ABSENT_SECONDS = 10.0
 """With the election that follows a leader's failure, a replica is removed within 15 s."""
 MAX_LAG_SECONDS = 2.0
 """A replica that acknowledges a version within this time has not missed it."""
+_MAX_PROBATION_SECONDS = 10.0
+_LATENESS_MEMORY_SECONDS = 30.0
 
 
 @dataclass
@@ -27,6 +29,14 @@ class ReplicaProgress:
     missed_version_offset: int | None = None
     """The oldest entry with a version that was released without its acknowledgement."""
     missed_version_seconds: float = 0.0
+    caught_up_seconds: float = 0.0
+    late_count: int = 0
+    """How often an offer was late after a timely one, recently. An outage counts once."""
+    timely_seconds: float = 0.0
+
+    def record_lateness(self) -> None:
+        self.late_count += 1
+        self.timely_seconds = 0.0
 
     def record_acknowledgement(self, offset: int) -> None:
         self.stored_offset = offset
@@ -43,6 +53,16 @@ class ReplicaProgress:
         self.silent_seconds += seconds
         if self.missed_version_offset is not None:
             self.missed_version_seconds += seconds
+        self.caught_up_seconds = self.caught_up_seconds + seconds if self.is_caught_up else 0.0
+        self.timely_seconds += seconds
+        if self.timely_seconds >= _LATENESS_MEMORY_SECONDS:
+            self.late_count = 0
+
+    @property
+    def can_return(self) -> bool:
+        """A lossy replica first has to keep up for a while, because a rebuild would need it."""
+        probation_seconds = min((self.late_count - 1) * 2 * MAX_LAG_SECONDS, _MAX_PROBATION_SECONDS)
+        return self.is_caught_up and self.caught_up_seconds >= probation_seconds
 
     @property
     def is_responsive(self) -> bool:
@@ -67,7 +87,7 @@ def select_members(
     and a replica that is already known to miss it is removed first.
     """
     for name, item in progress.items():
-        if name not in members and item.is_caught_up:
+        if name not in members and item.can_return:
             return tuple(sorted((*members, name)))
     for name in members:
         is_absent = name not in progress or _is_absent(progress[name], is_publishing)

@@ -249,8 +249,8 @@ class LedgerWriter:
             routes.has_relay_failed = True
             routes.relay_failure_count += 1
         else:
-            routes.has_direct_failed = routes.needs_relay = True
-            self._changed.notify()
+            routes.has_direct_failed = True
+            self._start_relay(name)
         if routes.has_direct_failed and (
             routes.has_relay_failed or name == self._peers.config.name
         ):
@@ -273,7 +273,7 @@ class LedgerWriter:
             receipt = await accept_offer(self.ledger, offer)
         else:
             timer = asyncio.get_running_loop().call_later(
-                _RELAY_DELAY_SECONDS, self._start_relay, routes
+                _RELAY_DELAY_SECONDS, self._start_relay, replica.name
             )
             try:
                 receipt = await request_receipt(self._peers, replica, offer)
@@ -282,9 +282,11 @@ class LedgerWriter:
         routes.needs_relay = routes.has_direct_failed = routes.has_relay_failed = False
         return receipt
 
-    def _start_relay(self, routes: _Routes) -> None:
-        routes.needs_relay = True
-        self._changed.notify()
+    def _start_relay(self, name: str) -> None:
+        if not self._routes[name].needs_relay:
+            self._routes[name].needs_relay = True
+            self._progress[name].record_lateness()
+            self._changed.notify()
 
     async def _relay_offer(
         self, replica: NodeAddress, entry: Entry, released_id: EntryId | None
