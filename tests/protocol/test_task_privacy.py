@@ -117,8 +117,8 @@ def test_each_metric_is_clipped_by_itself_and_a_ratio_keeps_its_value():
     }
     assert arrays == {
         "00/sum/days": 0.4,
-        "00/numerator/wape": [0.6, 0.8],
-        "00/denominator/wape": [0.01, 0.01],
+        "00/numerator/wape": [0.0, 0.0],
+        "00/denominator/wape": [0.0, 0.0],
         "01/sum/days": -1.0,
         "01/numerator/wape": [0.0, 0.0],
         "01/denominator/wape": [0.0, 0.0],
@@ -127,6 +127,9 @@ def test_each_metric_is_clipped_by_itself_and_a_ratio_keeps_its_value():
         "01/numerator/wape",
         "01/denominator/wape",
     ]
+    complete = clip_values(request, join_model_metrics(results[:1] * 2)).arrays
+    assert (complete["00/numerator/wape"] * math.sqrt(6)).round(9).tolist() == [0.6, 0.8]
+    assert (complete["00/denominator/wape"] * math.sqrt(6)).round(9).tolist() == [0.01, 0.01]
 
 
 def test_ratio_has_its_stated_deviation_or_is_undefined():

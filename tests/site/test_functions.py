@@ -54,6 +54,9 @@ def count(context):
     secagg.save_state(context, b"from the task")
     return {"count": 7.31e60 if action == "overflow" else 29, "niceness": os.nice(0)}
 
+def return_invalid_values(*arguments):
+    return {"days": 200, "auc": float("nan"), "unnamed": float("inf"), "": "text"}
+
 def get_deadline(context):
     return {"deadline": context.deadline}
 
@@ -152,6 +155,25 @@ async def test_evaluator_gets_a_copy_of_the_model_with_its_frozen_part(directory
 
     sums = decode_sums(*join_model_metrics(results))
     assert [compute_metrics(sums, index) for index in range(2)] == [{"mean": 160.0}] * 2
+
+
+@pytest.mark.parametrize("is_evaluator", [False, True])
+@run_in_event_loop
+async def test_invalid_value_of_a_private_call_omits_no_other_name(
+    directory, tmp_path, is_evaluator, caplog
+):
+    name = "functions:return_invalid_values"
+    options = ([], [name]) if is_evaluator else ([f"values={name}"], [])
+    model = Model(safetensors.numpy.save({"weight": np.ones(2)})) if is_evaluator else None
+
+    async with run_client(directory, *options) as client:
+        context = create_context(tmp_path)
+        values = await client.call_function(context, model, None, ("auc", "days", "absent"))
+        with pytest.raises(TrainerError, match="'auc' holds NaN"):
+            await client.call_function(context, model, None, ("auc",))
+
+    assert decode_sums(*values) == {"sum/days" if is_evaluator else "days": 200}
+    assert "'auc' holds NaN" in caplog.text and "unnamed" not in caplog.text
 
 
 @run_in_event_loop

@@ -80,6 +80,23 @@ def test_each_attempt_has_new_noise_and_its_own_charge(site, monkeypatch):
     assert (site.read_spending(), site.call_count) == (Spending(1.0, 2), 1)
 
 
+def test_coordinator_gets_at_most_two_uploads_for_one_task(site):
+    site.start_task(privacy=replace(PRIVACY, max_rho=100.0))
+
+    answers = [site.ask(site.share_keys(attempt)) for attempt in (1, 2, 3)]
+
+    assert [type(item) for item in answers] == [PartAnswer, PartAnswer, TaskWithdrawal]
+    assert site.read_spending() == Spending(1.0, 2)
+
+
+@pytest.mark.xfail(strict=True, reason="SEC-72: a timeout is visible, and costs no budget")
+def test_coordinator_cannot_tell_a_timeout_from_a_result(site):
+    timeout = TrainerError(WithdrawalReason.TRAINING_TIMED_OUT, "a record takes too long")
+    site.compute_values = mock.AsyncMock(side_effect=[timeout])
+
+    assert isinstance(site.start_task(privacy=PRIVACY), LayoutAnswer)
+
+
 def test_budget_that_rounds_spend_during_the_task_stops_the_upload(site):
     site.start_task(privacy=PRIVACY)
     request = site.share_keys()

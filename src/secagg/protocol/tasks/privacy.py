@@ -98,14 +98,21 @@ def _read_metric(metric: _Metric, arrays: Arrays) -> Arrays | None:
 
 
 def clip_values(request: TaskRequest, values: EncodedValues | None) -> ClippedValues:
-    """`values` is None if the function has failed. Arrays without a clip norm are dropped."""
+    """`values` is None if the function has failed. Arrays without a clip norm are dropped.
+
+    A metric that is missing for one model is zeros for all, so that they cover the same sites.
+    """
     decoded = decode_sums(*values) if values else {}
     arrays = {name: array.astype(np.float64) for name, array in decoded.items()}
     metrics, missing_arrays = _list_metrics(request), list[ArraySpec]()
     units, clipped = _compute_units(metrics), Arrays()
-    for metric in metrics:
-        if (selected := _read_metric(metric, arrays)) is None:
+    selections = [_read_metric(metric, arrays) for metric in metrics]
+    model_count = max(1, len(request.models))
+    for index, (metric, selected) in enumerate(zip(metrics, selections, strict=True)):
+        if selected is None:
             missing_arrays += metric
+        start = index - index % model_count
+        if selected is None or None in selections[start : start + model_count]:
             selected = {spec.name: np.zeros(spec.shape) for spec in metric}
         excesses = [
             math.sqrt(np.square(selected[spec.name]).sum()) / norm for spec, norm in metric.items()

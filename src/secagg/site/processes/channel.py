@@ -35,6 +35,8 @@ class Call(msgspec.Struct, tag=True):
     frozen_digest: bytes | None = None
     frozen_descriptor: int | None = None
     """In the agent's process: the sealed file of the frozen part, which also comes with this."""
+    private_names: tuple[str, ...] | None = None
+    """Of a private task: the names that it sums. Each is validated by itself, and no other is."""
 
 
 class Returned(msgspec.Struct, tag=True):
@@ -49,6 +51,8 @@ class Values(msgspec.Struct, tag=True):
 
     layout: Layout
     data: bytes
+    problems: tuple[str, ...] = ()
+    """Why each of `Call.private_names` that the function returned is omitted."""
 
 
 class Failed(msgspec.Struct, tag=True):

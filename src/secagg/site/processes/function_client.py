@@ -57,11 +57,15 @@ class FunctionClient:
                 self._is_imported.clear()
 
     async def call_function(
-        self, context: TrainContext, model: Model | None = None, budget_seconds: float | None = None
+        self,
+        context: TrainContext,
+        model: Model | None = None,
+        budget_seconds: float | None = None,
+        private_names: tuple[str, ...] | None = None,
     ) -> EncodedValues:
         """Raise TrainerError unless the function returns valid values by `context.deadline`.
 
-        An evaluator needs `model`.
+        An evaluator needs `model`. With `private_names`, the result has only those that are valid.
         With `budget_seconds`, the function is told the deadline of that time after its own start.
         """
         timeout_seconds = max(0.0, context.deadline - time.time())
@@ -73,7 +77,7 @@ class FunctionClient:
                 if budget_seconds is not None:
                     context = replace(context, deadline=time.time() + budget_seconds)
                 try:
-                    return _read_values(await self._exchange_packets(context, model))
+                    return _read_values(await self._exchange_packets(context, model, private_names))
                 except BaseException:
                     if self._is_imported.is_set():  # Otherwise the site is stopping.
                         self._child.replace_process(import_timeout_seconds)
@@ -82,10 +86,13 @@ class FunctionClient:
             description = f"the {self.command.role} has not returned within {timeout_seconds:.1f} s"
             raise TrainerError(WithdrawalReason.TRAINING_TIMED_OUT, description) from None
 
-    async def _exchange_packets(self, context: TrainContext, model: Model | None) -> Packet:
+    async def _exchange_packets(
+        self, context: TrainContext, model: Model | None, private_names: tuple[str, ...] | None
+    ) -> Packet:
         assert self._process is not None
         frozen = model.frozen_part if isinstance(model, ModelWithFrozenPart) else None
         call = Call(context, frozen.digest, frozen.descriptor) if frozen else Call(context)
+        call.private_names = private_names
         data = _NO_MODEL if model is None else model.data
         with contextlib.ExitStack() as stack:
             descriptor = await run_in_thread_to_completion(
@@ -101,6 +108,8 @@ def _read_values(packet: Packet) -> EncodedValues:
         raise TrainerError(WithdrawalReason.TRAINING_FAILED, message.description) from cause
     assert isinstance(message, Values)
     validate_layout(message.layout)
+    for problem in message.problems:
+        logger.error("a private task gets zeros for one name: %s", problem)
     if len(message.data) != (size := get_encoded_size(message.layout)):
         raise ProtocolError(f"the result has {len(message.data)} bytes, expected {size}")
     return EncodedValues(message.layout, message.data)

@@ -5,7 +5,7 @@ import gc
 import os
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -33,7 +33,7 @@ def serve_function_calls(channel: Channel, function: Callable[..., Any], role: R
         while (packet := channel.receive()) is not None:
             answer: Values | Failed
             try:
-                answer = Values(*_call_function(function, role, packet))
+                answer = _call_function(function, role, packet)
             except (InvalidValuesError, InvalidResultError) as error:
                 answer = create_failure(str(error))
             except (Exception, SystemExit) as error:
@@ -51,16 +51,38 @@ def serve_function_calls(channel: Channel, function: Callable[..., Any], role: R
             channel.answer_call(answer)
 
 
-def _call_function(function: Callable[..., Any], role: Role, packet: Packet) -> EncodedValues:
+def _call_function(function: Callable[..., Any], role: Role, packet: Packet) -> Values:
     call = packet.message
     assert isinstance(call, Call)
     if role is Role.TASK:
-        return encode_values(function(call.context))
+        return _encode_result(function(call.context), encode_values, call.private_names)
     frozen = FrozenTensors()
     frozen.select_part(call.frozen_digest, packet.frozen_data)
     model = Model(packet.model_data).copy_arrays() | frozen.arrays
     context = replace(call.context, frozen_names=frozenset(frozen.arrays))
-    return encode_metrics(function(model, context))
+    return _encode_result(function(model, context), encode_metrics, call.private_names)
+
+
+def _encode_result(
+    result: object,
+    encode_result: Callable[[object], EncodedValues],
+    private_names: Sequence[str] | None,
+) -> Values:
+    """A private sum hides a failure as zeros, so one invalid value must not fail the others."""
+    if private_names is None or not isinstance(result, Mapping):
+        return Values(*encode_result(result))
+    valid_values, problems = {}, []
+    for name in (item for item in private_names if item in result):
+        try:
+            encode_result({name: result[name]})
+            valid_values[name] = result[name]
+        except InvalidValuesError as error:
+            problems.append(str(error))
+    if not valid_values:
+        raise InvalidValuesError(
+            "; ".join(problems) or f"the result has none of the names {list(private_names[:10])}"
+        )
+    return Values(*encode_result(valid_values), tuple(problems))
 
 
 def _lower_priority() -> None:

@@ -16,6 +16,7 @@ from secagg.protocol.chain import verify_link
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.messages import ConfirmRequest, RevealRequest, WithdrawalReason
+from secagg.protocol.privacy.spending import MAX_CHARGED_ABORT_COUNT
 from secagg.protocol.task_values import (
     EncodedValues,
     InvalidValuesError,
@@ -106,8 +107,8 @@ class TaskDuty:
         self._withdrawal: TaskWithdrawal | None = None
         self._joined_descriptors: list[bytes] = []
         self._participant: TaskParticipant | None = None
-        self._charged_run = b""
-        """The latest attempt whose private upload the site's budget has counted."""
+        self._charged_runs: set[bytes] = set()
+        """The attempts whose private uploads the site's budget has counted."""
         self._recorded_events: set[str] = set()
         """Of the current attempt."""
 
@@ -364,10 +365,15 @@ class TaskDuty:
 
     async def _charge_upload(self, context: TaskContext) -> None:
         """Each attempt's upload has new noise, so each is counted before its first part leaves."""
-        if context.policy.is_private and self._charged_run != context.digest:
+        if context.policy.is_private and context.digest not in self._charged_runs:
+            if len(self._charged_runs) >= MAX_CHARGED_ABORT_COUNT:
+                raise ProtocolError(
+                    f"this site has already made {len(self._charged_runs)} private uploads for "
+                    "this task, which is the maximum"
+                )
             budget = PrivacyBudget(self._services.directory.data_directory)
             await asyncio.to_thread(budget.charge_upload, context.policy)
-            self._charged_run = context.digest
+            self._charged_runs.add(context.digest)
 
     async def _record_event(self, event: str, **details: object) -> None:
         if event not in self._recorded_events:

@@ -55,7 +55,9 @@ class ProcessFunctions:
             job = client.command.job if request.job == DEFAULT_JOB else request.job
             async with self._open_snapshot(job) as view:
                 context = self._create_context(call, job, request.version, view)
-                return await client.call_function(context, None, _get_budget_seconds(request))
+                return await client.call_function(
+                    context, None, _get_budget_seconds(request), _list_private_names(request)
+                )
         async with self._evaluation_locks[request.job], contextlib.AsyncExitStack() as stack:
             views = {
                 job: await stack.enter_async_context(self._open_snapshot(job))
@@ -85,7 +87,7 @@ class ProcessFunctions:
         context = self._create_context(call, job, item.version or 0, views[job])
         try:
             return await self._functions.evaluators[job].call_function(
-                context, model, _get_budget_seconds(call.request)
+                context, model, _get_budget_seconds(call.request), _list_private_names(call.request)
             )
         except TrainerError as error:
             raise TrainerError(error.reason, f"model {item.label}: {error}") from error.__cause__
@@ -111,6 +113,10 @@ class ProcessFunctions:
         return TrainContext(
             site_id, version, call.deadline, view.data_directory, config, state_view=view
         )
+
+
+def _list_private_names(request: TaskRequest) -> tuple[str, ...] | None:
+    return tuple(item.name for item in request.privacy.clip_norms) if request.privacy else None
 
 
 def _get_budget_seconds(request: TaskRequest) -> float:
