@@ -47,7 +47,11 @@ def get_mask_seed(position):
 
 def create_ending(upload_format, update, seeds, vector_checksum, counter_indexes):
     trailer = upload_format.trailer.encode_update(
-        update, vector_checksum, group_key=bytes(16), plane_counter_indexes=counter_indexes
+        update,
+        vector_checksum,
+        group_key=bytes(16),
+        self_seed=seeds.added,
+        plane_counter_indexes=counter_indexes,
     )
     return upload_format.trailer.mask_trailer(trailer, seeds) + bytes(upload_format.bundle_size)
 
@@ -170,6 +174,7 @@ class Aggregation:
             trailer,
             self.base,
             self.policy,
+            self_seeds=b"".join(map(get_mask_seed, self.survivors)),
             survivor_positions=self.survivors,
             has_slow_downloads=self.has_slow_downloads,
             previous=self.previous,

@@ -170,7 +170,10 @@ def unmask_sum(view, reveals):
     arguments = (trailer, run.base_model, run.context.policy)
     options = {"survivor_positions": list_positions(survivors), "has_slow_downloads": False}
     if opens_vector:
-        return decode_version(run.upload_format, total.words, *arguments, **options)
+        self_seeds = derive_self_mask_removal(digest, survivors, secrets).subtracted
+        return decode_version(
+            run.upload_format, total.words, *arguments, self_seeds=self_seeds, **options
+        )
     return plan_decoding(run.upload_format, *arguments, **options)
 
 

@@ -175,6 +175,7 @@ def test_invalid_descriptor_is_refused(changes, site_changes, expected_message):
         RunContext(MEMBERSHIP.encode_descriptor(**changes), MEMBERSHIP.policy, roster)
 
 
+SELF_SEED = bytes(range(16))
 TRAILER = TrailerFormat(MODEL, ("loss", "accuracy"), bytes(16))
 
 
@@ -194,27 +195,37 @@ def test_trailer_fields_hold_largest_sample_at_largest_values():
     update = create_update(limit, 2**48, loss=2.0**62, accuracy=-(2.0**62))
 
     totals = TRAILER.decode_totals(
-        TRAILER.to_bytes(65_535 * TRAILER.encode_update(update, 5, group_key=b""))
+        TRAILER.to_bytes(
+            65_535 * TRAILER.encode_update(update, 5, group_key=b"", self_seed=SELF_SEED)
+        )
     )
 
     assert (totals.sample_count, totals.changed_site_count) == (65_535 * 2**48, 65_535)
     assert limit / MAGNITUDE_UNCERTAINTY <= totals.magnitudes[0] <= limit
-    assert totals.metrics == {"loss": 2.0**62, "accuracy": -(2.0**62)}
+    assert TRAILER.unmask_metrics(totals, 65_535 * SELF_SEED) == {
+        "loss": 2.0**62,
+        "accuracy": -(2.0**62),
+    }
 
 
 def test_metric_is_averaged_over_sites_with_finite_values():
     updates = [create_update(0, 1, loss=3.0)] * 3
     updates += [create_update(0, 9, loss=math.inf, accuracy=math.nan)] * 3
 
-    total = sum(TRAILER.encode_update(update, 0, group_key=b"") for update in updates)
+    total = sum(
+        TRAILER.encode_update(update, 0, group_key=b"", self_seed=SELF_SEED) for update in updates
+    )
 
-    assert TRAILER.decode_totals(TRAILER.to_bytes(total)).metrics == {"loss": 3.0}
+    totals = TRAILER.decode_totals(TRAILER.to_bytes(total))
+    assert TRAILER.unmask_metrics(totals, 6 * SELF_SEED) == {"loss": 3.0}
+    assert TRAILER.unmask_metrics(totals, 5 * SELF_SEED + bytes(16)) is None
 
 
 def test_summed_checksum_does_not_reveal_carries_of_single_sites():
     def sum_trailers(*checksums):
         return sum(
-            TRAILER.encode_update(create_update(1, 1), item, group_key=b"") for item in checksums
+            TRAILER.encode_update(create_update(1, 1), item, group_key=b"", self_seed=SELF_SEED)
+            for item in checksums
         )
 
     totals = [sum_trailers(CHECKSUM_PRIME - 1, 3) for _ in range(10)]

@@ -22,6 +22,7 @@ from secagg.protocol.messages import (
 from secagg.protocol.participant import DuplicateIdentityError, Participant
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES, split_rows
+from secagg.protocol.sharing.recovery import derive_self_mask_removal, restore_secrets
 from secagg.protocol.sharing.reports import SumKind, SumStatement, restore_report_sum
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.sharing.shares import CIPHERTEXT_BYTES, ShareTable
@@ -298,7 +299,7 @@ def test_first_reveal_opens_the_trailer_and_leaves_the_vector_masked(coordinator
     # The trailer's checksum holds, but the same secrets do not unmask the vector's words.
     assert isinstance(decoder, VersionDecoder)
     block = decoder.decode_block(remove_masks.call_args.args[0], 0)
-    assert decoder.verify_blocks([block]) is CHECKSUM_FAILURE
+    assert decoder.verify_blocks([block], b"") is CHECKSUM_FAILURE
     relabelled = (
         coordinator.participants[0].get_member().answer_reveal(replace(request, opens_vector=True))
     )
@@ -364,3 +365,25 @@ def test_two_bound_sums_that_differ_by_one_site_do_not_give_its_sample_count():
 
     sample_count = create_result(4, 0, np.zeros(4)).sample_count
     assert not all(sample_count <= difference <= 2 * sample_count for difference in differences)
+
+
+def test_metrics_open_only_with_the_vector():
+    """The retry rule does not cover an attempt that ends with its trailer."""
+
+    def create_update_with_loss(*arguments):
+        update = create_update(*arguments)
+        update.metrics = {"loss": 0.25}
+        return update
+
+    with mock.patch("tests.protocol.memory_run.create_update", create_update_with_loss):
+        coordinator = MemoryCoordinator(get_membership(SIZE, 3))
+        coordinator.advance_to_reveal([0, 1, 2, 3])
+    run, reveals = coordinator.run, coordinator.collect_reveals()
+    totals = unmask_sum(coordinator.view, reveals)._totals
+    secrets = restore_secrets(run.context, run.state.statement, run.reveal_tables, reveals)
+    trailer_seeds = derive_self_mask_removal(run.state.digest, run.committed, secrets).subtracted
+
+    for seeds in (b"", trailer_seeds):
+        assert run.upload_format.trailer.unmask_metrics(totals, seeds) is None
+    coordinator.open_vector()
+    assert unmask_sum(coordinator.view, coordinator.collect_reveals()).metrics == {"loss": 0.25}

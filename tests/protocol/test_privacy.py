@@ -221,7 +221,7 @@ def test_coordinator_learns_no_size_from_limits_or_from_a_trailer():
 
     totals = spy.call_args.args[1]
     assert (totals.sample_count, totals.magnitudes, totals.signs) == (6, (0.0,), (ALL_SIGNS,))
-    assert (totals.changed_site_count, totals.metrics) == (0, {})
+    assert (totals.changed_site_count, totals.masked_metrics) == (0, 0)
 
 
 def test_coordinator_cannot_open_a_sum_with_less_noise():

@@ -128,7 +128,9 @@ def compute_production_values():
         upload_format = UploadFormat(context, ENCODING, model)
 
         def create_ending(checksum, counter_indexes):
-            fields = upload_format.trailer.encode_update(update, checksum, group_key=GROUP_KEY)
+            fields = upload_format.trailer.encode_update(
+                update, checksum, group_key=GROUP_KEY, self_seed=seeds.added
+            )
             return upload_format.trailer.mask_trailer(fields, trailer_seeds) + bundle
 
         upload = MaskedUpload(
@@ -321,12 +323,13 @@ def create_reference_upload(added_seed, trailer_seed, subtracted_seed, bundle):
             (value - value // 2**8 // 2, math.ceil((fraction_bits + integer_bits) / 8) + 12)
         )
     blinding = PRIME * int.from_bytes(b"\x01" * 16, "little")
+    weight = compute_reference_metric_weight()
+    metric = 1 + (weight << 24) + (weight * int((Fraction(LOSS) + 2**1024) * 2**1074) << 8 * 171)
+    metric_mask = blake3(b"secagg/5/metric-mask\0" + added_seed).digest(602 + 16)
     fields += [
         (1, 3),
         *((int(any(values)), 3) for values, *_ in tensors),
-        (1, 3),
-        (weight := compute_reference_metric_weight(), 168),
-        (weight * int((Fraction(LOSS) + 2**1024) * 2**1074), 431),
+        (metric + int.from_bytes(metric_mask, "little"), 602 + 19),
         *(
             create_reference_flag(flag)
             for values, *_ in tensors

@@ -12,12 +12,12 @@ class AssembledVersion(DecodedVersion):
     delta: bytes
 
 
-def decode_version(upload_format, words, trailer, base, policy, **options):
+def decode_version(upload_format, words, trailer, base, policy, *, self_seeds=b"", **options):
     decoder = plan_decoding(upload_format, trailer, base, policy, **options)
     if isinstance(decoder, DecodingFailure):
         return decoder
     blocks = [decoder.decode_block(words, index) for index in range(len(decoder.block_ranges))]
-    if isinstance(version := decoder.verify_blocks(blocks), DecodingFailure):
+    if isinstance(version := decoder.verify_blocks(blocks, self_seeds), DecodingFailure):
         return version
     return AssembledVersion(
         **vars(version),

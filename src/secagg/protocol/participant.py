@@ -287,6 +287,7 @@ class Participant(MaskingSite):
                 described_update,
                 vector_checksum,
                 group_key=group_key,
+                self_seed=derive_self_seed(secret, context.digest, self.position),
                 plane_counter_indexes=counter_indexes,
             )
             binding = get_self_mask_binding(request.participants, upload_format.encoding_digest)

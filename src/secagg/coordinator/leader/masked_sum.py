@@ -102,10 +102,11 @@ class MaskedSum:
 
     async def unmask_vector(
         self, secrets: Mapping[int, bytes], on_block: Callable[[int], None]
-    ) -> None:
+    ) -> bytes:
         """`secrets` holds the survivors' self-mask secrets; `on_block` is as in `remove_masks`.
 
         A block's words are undefined after `on_block`, so the sum shrinks as the new model grows.
+        Return the joined self seeds, which also mask the metrics.
         """
         pairwise_seeds, self._remaining_seeds = self._remaining_seeds, []
         total, run = await self.get_total(), self._run
@@ -127,3 +128,4 @@ class MaskedSum:
             discard_pages(words[block_index * BLOCK_VALUES :][:BLOCK_VALUES])
 
         await remove_masks(self._services, words, seeds, self._ranges, consume_block)
+        return self_seeds.subtracted

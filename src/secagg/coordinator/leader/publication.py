@@ -171,10 +171,10 @@ class Publication:
             asyncio.create_task(replicator.store_stream_on_majority(evidence)),
         )
         try:
-            await self._sum.unmask_vector(secrets, decode_block)
+            self_seeds = await self._sum.unmask_vector(secrets, decode_block)
             total.release_memory()
             self._decoder = None  # It holds the new model, which the next view loads again.
-            version = decoder.verify_blocks(blocks)
+            version = await asyncio.to_thread(decoder.verify_blocks, blocks, self_seeds)
             if isinstance(version, DecodingFailure):
                 return _create_abort(run, version)
             await self._enter_step(run, "replicate")

@@ -220,9 +220,14 @@ class VersionDecoder:
             return self._optimizer.apply_step(segment, means)
         return Grid(tensor, rounding.delta_step).add_changes(base_values, means, rounding.dead_zone)
 
-    def verify_blocks(self, blocks: Sequence[DecodedBlock]) -> DecodedVersion | DecodingFailure:
+    def verify_blocks(
+        self, blocks: Sequence[DecodedBlock], self_seeds: bytes
+    ) -> DecodedVersion | DecodingFailure:
+        """`self_seeds` are the joined seeds of the survivors' self masks of the vector."""
         totals = self._totals
         if sum(block.checksum for block in blocks) % CHECKSUM_PRIME != totals.vector_checksum:
+            return CHECKSUM_FAILURE
+        if (metrics := self._format.trailer.unmask_metrics(totals, self_seeds)) is None:
             return CHECKSUM_FAILURE
         is_private = self._format.private_scale is not None
         rare_names = tuple(
@@ -232,7 +237,7 @@ class VersionDecoder:
         )
         return DecodedVersion(
             error_bounds=self._rounding.error_bounds,
-            metrics={name: _round_metric(mean) for name, mean in totals.metrics.items()},
+            metrics={name: _round_metric(mean) for name, mean in metrics.items()},
             changed_site_count=None if is_private else totals.changed_site_count,
             rarely_changed_tensors=rare_names[:_MAX_LISTED_NAME_COUNT],
             magnitudes=() if is_private else totals.magnitudes,

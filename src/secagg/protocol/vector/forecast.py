@@ -180,6 +180,5 @@ def _get_min_totals(bounds: Bounds) -> Totals:
         magnitudes=tuple(item / bounds.sample_count for item in bounds.tensor_bounds),
         changed_site_count=0,
         changed_site_counts=(),
-        metrics={},
         signs=(),
     )

@@ -5,6 +5,9 @@ of 2^16 sites, so adding trailers adds their fields, and nothing but those total
 
 Each site subtracts private noise from its weighted magnitudes, whose common divisor would otherwise
 be its sample count.
+
+The retry rule covers only the attempts that open their vector. So the metrics have a further mask
+from the vector's self seed, and an attempt that ends with its trailer shows none.
 """
 
 import itertools
@@ -17,7 +20,7 @@ from fractions import Fraction
 import numpy as np
 from blake3 import blake3
 
-from secagg.protocol.kernel import CHECKSUM_PRIME, sum_wide_masks
+from secagg.protocol.kernel import CHECKSUM_PRIME, SEED_BYTES, sum_wide_masks
 from secagg.protocol.parameters import MIN_SAMPLE_SIZE
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.fixed_point import (
@@ -43,6 +46,8 @@ _METRIC_BIAS = 2**1024
 _FLAG_BYTES = 3
 _METRIC_WIDTHS = (_FLAG_BYTES, METRIC_WEIGHT_BYTES, 263 + METRIC_WEIGHT_BYTES)
 """For each metric: whether the site reports it, its weight, and the weighted value."""
+_SUM_CARRY_BYTES = 3
+"""For the carry of a masked value, and for the sum of 2^16 of those."""
 _BLINDED_FLAG_BYTES = 16
 _FLAG_BLINDING_BYTES = 6
 _MAGNITUDE_NOISE_BITS = 8
@@ -63,12 +68,12 @@ class Totals:
     """The sites that changed any value of the model."""
     changed_site_counts: tuple[int, ...]
     """The same for each tensor."""
-    metrics: dict[str, float]
-    """Without those that so few sites report that their mean would expose one."""
     signs: tuple[Signs, ...]
     """For each tensor, the signs that any site's trained values have."""
     plane_counters: tuple[int, ...] = ()
     """The survivors by the bits that they dropped, if the plan has bit planes; see `bit_planes`."""
+    masked_metrics: int = 0
+    """For `TrailerFormat.unmask_metrics`."""
 
 
 def sum_trailer_masks(trailer_size: int, seeds: MaskSeeds) -> int:
@@ -96,11 +101,14 @@ class TrailerFormat:
         ]
         self._fraction_bits = [fraction_bits for fraction_bits, _ in formats]
         self._metric_names, self._seed = metric_names, seed
+        self._metric_widths = _METRIC_WIDTHS * len(metric_names)
+        # The mask is added without a modulus, so it must be longer than what it hides.
+        self._metric_mask_size = sum(self._metric_widths) + _BLINDING_BYTES if metric_names else 0
         self._widths = [
             _COUNT_BYTES,
             *(math.ceil(sum(bit_counts) / 8) + _COUNT_BYTES for bit_counts in formats),
             *[_FLAG_BYTES] * (1 + len(formats)),
-            *_METRIC_WIDTHS * len(metric_names),
+            *[self._metric_mask_size + _SUM_CARRY_BYTES] * bool(metric_names),
             *[_BLINDED_FLAG_BYTES] * (len(Signs) * len(formats)),
             *[_FLAG_BYTES] * plane_counter_count,
             _CHECKSUM_BYTES,
@@ -114,6 +122,7 @@ class TrailerFormat:
         vector_checksum: int,
         *,
         group_key: bytes,
+        self_seed: bytes,
         plane_counter_indexes: Collection[int] = (),
     ) -> int:
         fields = [update.sample_count]
@@ -121,6 +130,16 @@ class TrailerFormat:
             value = update.sample_count * convert_to_fixed_point(magnitude, fraction_bits)
             fields.append(value - draw_integer(value >> _MAGNITUDE_NOISE_BITS))
         fields += (int(any(update.magnitudes)), *(int(item > 0) for item in update.magnitudes))
+        if self._metric_names:
+            fields.append(
+                self._encode_metrics(update, group_key) + self._sum_metric_masks(self_seed)
+            )
+        fields += (_blind_flag(sign in signs) for signs in update.signs for sign in Signs)
+        fields += (int(item in plane_counter_indexes) for item in range(self._plane_counter_count))
+        return self._join_fields([*fields, _blind_checksum(vector_checksum)])
+
+    def _encode_metrics(self, update: Update, group_key: bytes) -> int:
+        fields: list[int] = []
         for index, name in enumerate(self._metric_names):
             metric = update.metrics.get(name, math.nan)
             if math.isfinite(metric):
@@ -129,9 +148,38 @@ class TrailerFormat:
                 fields += (1, weight, weight * biased)
             else:
                 fields += (0, 0, 0)
-        fields += (_blind_flag(sign in signs) for signs in update.signs for sign in Signs)
-        fields += (int(item in plane_counter_indexes) for item in range(self._plane_counter_count))
-        return self._join_fields([*fields, _blind_checksum(vector_checksum)])
+        return _pack_fields(fields, self._metric_widths)
+
+    def _sum_metric_masks(self, self_seeds: bytes) -> int:
+        hashers = (
+            blake3(b"secagg/5/metric-mask\0" + self_seeds[start : start + SEED_BYTES])
+            for start in range(0, len(self_seeds), SEED_BYTES)
+        )
+        return sum(
+            int.from_bytes(item.digest(self._metric_mask_size), "little") for item in hashers
+        )
+
+    def unmask_metrics(self, totals: Totals, self_seeds: bytes) -> dict[str, float] | None:
+        """Return the means, or None unless `self_seeds` are the joined ones of all survivors.
+
+        A metric is omitted if so few sites report it that its mean would expose one.
+        """
+        if not self._metric_names:
+            return {}
+        packed, size = (
+            totals.masked_metrics - self._sum_metric_masks(self_seeds),
+            sum(self._metric_widths),
+        )
+        if not 0 <= packed < 1 << 8 * size:
+            return None
+        fields = iter(_unpack_fields(packed.to_bytes(size, "little"), self._metric_widths))
+        metrics = {}
+        for name in self._metric_names:
+            site_count, weight, total = itertools.islice(fields, len(_METRIC_WIDTHS))
+            if site_count >= MIN_SAMPLE_SIZE and weight:
+                mean = Fraction(total, weight << _METRIC_FRACTION_BITS) - _METRIC_BIAS
+                metrics[name] = float(mean)
+        return metrics
 
     def mask_trailer(self, trailer: int, seeds: MaskSeeds) -> bytes:
         return self.to_bytes(self.apply_masks(trailer, seeds))
@@ -145,10 +193,7 @@ class TrailerFormat:
 
     def decode_totals(self, data: BytesLike) -> Totals | None:
         """Return the totals of an unmasked sum, or None if the trailer's checksum differs."""
-        fields, offset = [], 0
-        for width in self._widths:
-            fields.append(int.from_bytes(data[offset : offset + width], "little"))
-            offset += width
+        fields = _unpack_fields(data, self._widths)
         checksum = fields.pop()
         sample_count = fields[0]
         if checksum % CHECKSUM_PRIME != self._compute_checksum(fields) or sample_count < 1:
@@ -159,12 +204,7 @@ class TrailerFormat:
         )
         remaining = iter(fields[1 + len(magnitudes) :])
         changed_site_count, *changed_site_counts = itertools.islice(remaining, 1 + len(magnitudes))
-        metrics = {}
-        for name in self._metric_names:
-            site_count, weight, total = itertools.islice(remaining, len(_METRIC_WIDTHS))
-            if site_count >= MIN_SAMPLE_SIZE and weight:
-                mean = Fraction(total, weight << _METRIC_FRACTION_BITS) - _METRIC_BIAS
-                metrics[name] = float(mean)
+        masked_metrics = next(remaining) if self._metric_names else 0
         signs = tuple(
             Signs(sum(sign.value for sign in Signs if _read_flag(remaining))) for _ in magnitudes
         )
@@ -174,7 +214,7 @@ class TrailerFormat:
             magnitudes=magnitudes,
             changed_site_count=changed_site_count,
             changed_site_counts=tuple(changed_site_counts),
-            metrics=metrics,
+            masked_metrics=masked_metrics,
             signs=signs,
             plane_counters=tuple(itertools.islice(remaining, self._plane_counter_count)),
         )
@@ -187,11 +227,17 @@ class TrailerFormat:
 
     def _join_fields(self, fields: list[int]) -> int:
         values = [*fields, _blind_checksum(self._compute_checksum(fields))]
-        parts = (
-            value.to_bytes(width, "little")
-            for value, width in zip(values, self._widths, strict=True)
-        )
-        return int.from_bytes(b"".join(parts), "little")
+        return _pack_fields(values, self._widths)
+
+
+def _pack_fields(values: Sequence[int], widths: Sequence[int]) -> int:
+    parts = (value.to_bytes(width, "little") for value, width in zip(values, widths, strict=True))
+    return int.from_bytes(b"".join(parts), "little")
+
+
+def _unpack_fields(data: BytesLike, widths: Sequence[int]) -> list[int]:
+    ranges = itertools.pairwise(itertools.accumulate(widths, initial=0))
+    return [int.from_bytes(data[start:stop], "little") for start, stop in ranges]
 
 
 def _blind_checksum(checksum: int) -> int:
