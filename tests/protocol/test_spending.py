@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from secagg.administration.privacy.report import sum_spending
-from secagg.coordinator.leader.diagnosis import list_training_problems
+from secagg.coordinator.leader.diagnosis import list_evaluation_problems, list_training_problems
 from secagg.protocol.membership import Roster, RosterEntry
 from secagg.protocol.messages import Report
 from secagg.protocol.operations import AllowRetry, Exclusion
@@ -14,6 +14,9 @@ from secagg.protocol.privacy.spending import SpendingRecord
 from secagg.protocol.rounds.commands import apply_command
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.waivers import create_waiver, sign_waiver
+from secagg.protocol.tasks.records import TaskRecord
+from secagg.protocol.tasks.request import AuthorizedTask, create_scheduled_template
+from secagg.protocol.tasks.transitions import can_schedule_evaluation, close_task
 from secagg.protocol.verdict import Verdict
 from secagg.protocol.wire import decode, encode, pack_indexes, unpack_indexes
 from tests.protocol.membership_fixtures import get_membership
@@ -147,3 +150,23 @@ def test_abort_before_the_uploads_needs_no_operator():
 
     assert len(cluster.run_round(4)) == 4
     assert cluster.spending_records == []
+
+
+def test_scheduled_evaluations_wait_after_two_charged_aborts():
+    membership = get_membership(4, 3, evaluate_every=1)
+    cluster = MemoryCluster(membership)
+    request = encode(create_scheduled_template(membership.policy))
+    task = AuthorizedTask(request, signed_policy=membership.signed_policy)
+
+    def end_evaluation(failure, charged_attempt_count):
+        record = TaskRecord(task=task, opened_at=0.0, ended_at=0.0, failure=failure)
+        cluster.commit(close_task(cluster.view.state, record, {}, charged_attempt_count))
+        return can_schedule_evaluation(cluster.view.state)
+
+    outcomes = [("abort", 1), (None, 2), ("abort", 1), ("no sites", 0), ("abort", 1)]
+    assert [end_evaluation(*item) for item in outcomes] == [True] * 4 + [False]
+    view = cluster.view
+    assert "secagg retry allow" in list_evaluation_problems(view)[0].remedy
+    waiver = create_waiver(view.state.base_id, view.state.known_sums)
+    cluster.commit(apply_command(view, AllowRetry(sign_waiver(membership.signing_key, waiver))))
+    assert can_schedule_evaluation(cluster.view.state)

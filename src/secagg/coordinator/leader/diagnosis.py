@@ -19,6 +19,7 @@ from secagg.protocol.rounds.eligibility import can_fill_sample
 from secagg.protocol.rounds.scheduling import exceeds_charged_aborts, get_idle_seconds
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.view import StateView
+from secagg.protocol.tasks.transitions import exceeds_evaluation_aborts
 from secagg.protocol.trainer_version import describe_trainer_version
 from secagg.protocol.verdict import (
     MAX_NAMED_SITE_COUNT,
@@ -250,6 +251,21 @@ def list_privacy_budget_problems(
         Verdict.STALLED if is_due else Verdict.WARNING,
     )
     return [_name_sites(problem, view.roster, sorted(spent_indexes))]
+
+
+def list_evaluation_problems(view: StateView) -> list[Problem]:
+    state = view.state
+    if not (view.policy.evaluate_every and exceeds_evaluation_aborts(state)):
+        return []
+    cause = (
+        f"scheduled evaluations wait, because {state.evaluation_abort_counts[state.job]} of their "
+        "attempts spent privacy budget without a result"
+    )
+    remedy = (
+        "remove the cause that `secagg task list` shows, and run "
+        f"`secagg retry allow{format_job_option(state.job)}`"
+    )
+    return [Problem(ProblemCode.ATTEMPTS_ABORT, cause, remedy)]
 
 
 def list_opening_problems(overdue_seconds: float, waiting_reason: str | None) -> list[Problem]:

@@ -162,6 +162,7 @@ def build_status(
             *diagnosis.list_privacy_budget_problems(
                 leader.view, leader.presence.connected, ineligible[Exclusion.PRIVACY_BUDGET], now
             ),
+            *diagnosis.list_evaluation_problems(leader.view),
             *diagnosis.list_change_problems(state.last_attempt),
             *diagnosis.list_duplicate_problems(
                 leader.view.roster, leader.processes.list_duplicated_sites()

@@ -349,7 +349,8 @@ class TaskService:
         last_part: Mapping[str, bytes] = records[-1] if records else {}
 
         def propose_end(state: ClusterState) -> Proposal:
-            proposal = transitions.close_task(state, record, last_part)
+            charged_count = self._term.spending.count_task_attempts(open_task.task_id)
+            proposal = transitions.close_task(state, record, last_part, charged_count)
             if (identity := self._cancellations.get(open_task.task_id)) is None:
                 return proposal
             sequence_number = self._term.federation.sequence_number

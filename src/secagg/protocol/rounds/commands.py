@@ -103,8 +103,16 @@ def _apply_waiver(view: StateView, command: AllowRetry) -> ClusterState:
     state = view.state
     waivers = tuple(dict.fromkeys((*state.signed_waivers, command.signed_waiver)))
     sums = remove_waived_sums(state.known_sums, waivers, view.authority_key, state.base_id)
+    state = _reset_charged_aborts(state)
+    return replace(state, revealed_sets=sums.revealed_sets, signed_waivers=waivers)
+
+
+def _reset_charged_aborts(state: ClusterState) -> ClusterState:
+    counts = {
+        job: count for job, count in state.evaluation_abort_counts.items() if job != state.job
+    }
     retry = replace(state.retry, charged_abort_count=0)
-    return replace(state, revealed_sets=sums.revealed_sets, signed_waivers=waivers, retry=retry)
+    return replace(state, retry=retry, evaluation_abort_counts=counts)
 
 
 def require_unrevoked_key(view: StateView, key_fingerprint: str) -> None:
@@ -179,7 +187,7 @@ def _change_membership(view: StateView, command: ChangeMembership) -> Proposal:
             raise ConfigurationError(size_error)
         state = replace(state, signed_policy=command.signed_policy)
         if not policy.is_private:
-            state = replace(state, retry=replace(state.retry, charged_abort_count=0))
+            state = _reset_charged_aborts(state)
     if command.signed_roster and compute_digest(command.signed_roster) != state.roster.digest:
         roster = verify_roster(view.authority_key, command.signed_roster)
         _validate_serial("roster", roster.serial, view.roster.serial)

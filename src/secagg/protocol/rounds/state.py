@@ -301,6 +301,8 @@ class FederationState(Document, frozen=True, kw_only=True):
     """The authority's `Incarnation` for `recovery_nonce`, or empty until it has signed one."""
     open_tasks: tuple[OpenTask, ...] = ()
     """The sums and evaluations that have no record yet, oldest first."""
+    evaluation_abort_counts: dict[str, int] = {}  # noqa: RUF012 - msgspec copies the default
+    """By job: like `RetryState.charged_abort_count`, for its scheduled evaluations."""
     archive_policy: ArchivePolicy | None = None
     """None until an operator first starts the archive."""
 

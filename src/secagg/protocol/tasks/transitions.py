@@ -9,6 +9,7 @@ from secagg.errors import ConfigurationError
 from secagg.protocol.jobs import describe_unknown_job
 from secagg.protocol.membership import Policy
 from secagg.protocol.operations import AuditRecord
+from secagg.protocol.privacy.spending import MAX_CHARGED_ABORT_COUNT
 from secagg.protocol.rounds.state import ClusterState, get_audit_key
 from secagg.protocol.rounds.state_size import describe_oversized_change
 from secagg.protocol.rounds.transitions import Proposal
@@ -46,9 +47,15 @@ def open_task(state: ClusterState, task: AuthorizedTask, now: float) -> Proposal
     return Proposal(changed)
 
 
-def close_task(state: ClusterState, record: TaskRecord, parts: Mapping[str, bytes]) -> Proposal:
+def close_task(
+    state: ClusterState, record: TaskRecord, parts: Mapping[str, bytes], charged_attempt_count: int
+) -> Proposal:
     """`parts` are those of the result that the ledger still lacks, by key."""
-    task_id = record.request.task_id
+    task_id, job = record.request.task_id, record.request.job
+    if record.task.signed_policy and charged_attempt_count:
+        counts = dict(state.evaluation_abort_counts)
+        counts[job] = counts.get(job, 0) + charged_attempt_count if record.failure else 0
+        state = replace(state, evaluation_abort_counts=counts)
     open_tasks = tuple(item for item in state.open_tasks if item.task_id != task_id)
     records = {**parts, get_task_key(task_id): encode(record)}
     return Proposal(replace(state, open_tasks=open_tasks), records=records)
@@ -85,11 +92,17 @@ def get_due_version(policy: Policy, head_version: int) -> int:
     return head_version - head_version % policy.evaluate_every if policy.evaluate_every else 0
 
 
+def exceeds_evaluation_aborts(state: ClusterState) -> bool:
+    """Whether the job's scheduled evaluations wait for `secagg retry allow`."""
+    return state.evaluation_abort_counts.get(state.job, 0) >= MAX_CHARGED_ABORT_COUNT
+
+
 def can_schedule_evaluation(state: ClusterState) -> bool:
     """Each job has at most one scheduled evaluation open."""
     tasks = [item.task for item in state.open_tasks]
     return (
         not state.awaits_incarnation
+        and not exceeds_evaluation_aborts(state)
         and len(tasks) < MAX_OPEN_TASK_COUNT - _RESERVED_TASK_COUNT
         and not any(task.signed_policy and task.request.job == state.job for task in tasks)
     )
