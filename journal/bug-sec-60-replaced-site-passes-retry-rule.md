@@ -12,5 +12,7 @@
 - **Same kind, also fixed:** A private attempt overwrote the fingerprint of an earlier exact one on the same base. The acceptance of changed results outlasted a
   recovery, and the discovery of further sets from the sites. It now ends in both cases.
 - **Cost:** A federation without three spare sites waits for `secagg retry allow` if a survivor of an opened vector loses its guard, even with an unchanged result.
-- **Not covered:** A dishonest coordinator can clear the flag (SEC-10).
+- **A regression:** Sites of 0.1.0 and 0.2.0 stored no fingerprints, so an upgrade during a reveal stopped training; `tests/upgrade/test_released_data.py` showed
+  it. The one round that such an upgrade interrupts now accepts changed results, as those releases did.
+- **Not covered:** That round, and a dishonest coordinator, which can clear the flag (SEC-10).
 - **Tests:** `test_site_without_its_record_repeats_no_opened_set` in `tests/deterministic/test_retries.py`.

@@ -9,7 +9,7 @@ import msgspec
 
 from secagg.protocol.operations import AbortReason, AttemptRecord
 from secagg.protocol.rounds.known_sums import is_possible_set
-from secagg.protocol.rounds.state import ClusterState, get_attempt_key
+from secagg.protocol.rounds.state import ClusterState, RetryState, get_attempt_key
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.settings import repair_settings
 from secagg.protocol.wire import (
@@ -21,6 +21,9 @@ from secagg.protocol.wire import (
     unpack_flags,
     unpack_index_array,
 )
+
+_FIRST_FINGERPRINT_FORMAT = 3
+"""Earlier sites stored no fingerprint, so none could repeat a set that their release had opened."""
 
 
 class _Descriptor(Document, frozen=True, kw_only=True):
@@ -64,6 +67,8 @@ def upgrade_state(data: bytes) -> Proposal:
         settings=repair_settings(state.settings),
         revealed_sets=tuple(filter(is_possible_set, state.revealed_sets)),
     )
+    if data[0] < _FIRST_FINGERPRINT_FORMAT and (attempt or state.revealed_sets):
+        state = msgspec.structs.replace(state, retry=RetryState(accepts_changed_results=True))
     if attempt is None:
         return Proposal(state)
     descriptor = decode(attempt.run.descriptor, _Descriptor)
