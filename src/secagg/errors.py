@@ -19,3 +19,7 @@ class FormatVersionError(ProtocolError):
 
 class UnavailableError(SecaggError):
     """A peer or the store did not answer. The outcome is unknown and a retry may succeed."""
+
+
+class NoQuorumWarning(UserWarning):
+    """No quorum has confirmed an answer, so it may be out of date or of a discarded history."""

@@ -39,7 +39,7 @@ class MockClient:
         self.ledger = open_node_ledger(self.node)
         self.blobs = BlobStore(self.node.blob_directory)
         self.items = list_manifests(read_all_records(self.node))
-        self.has_roster = True
+        self.has_roster = self.has_quorum = True
         self.requested_ids = []
 
     async def get_status(self):
@@ -51,8 +51,8 @@ class MockClient:
     async def has_ancestor(self, head, version, digest):
         return version < len(self.items) and self.items[version].digest == digest
 
-    async def get_released_entry(self, min_version, leader_name):
-        return self.ledger.read_entry(self.ledger.read_released())
+    async def get_released_entry(self, min_version):
+        return self.ledger.read_entry(self.ledger.read_released()), self.has_quorum
 
     async def list_entries(self, start, stop):
         self.requested_ids.append(start)
@@ -138,6 +138,7 @@ def test_lagging_replica_removes_no_command_from_the_backup(client, backup):
     run_backup(client, backup)
     client.ledger.write_released(earlier_id)
     client.get_status = AsyncMock(side_effect=UnavailableError("no leader"))
+    client.has_quorum = False
 
     assert not run_backup(client, backup).has_current_settings
 

@@ -7,6 +7,7 @@ import pytest
 from secagg.administration.queries.client import ClusterClient, EncodedManifest
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.protocol.operations import AllowRetry, NodeStatus
+from secagg.protocol.reads import Quorum
 from secagg.protocol.wire import create_blob_ref
 from secagg.site.rounds.guard import open_guard
 from tests.support.federations import create_small_federation
@@ -34,8 +35,9 @@ def test_node_directory_is_refused(federation):
         ClusterClient(federation.node_directories[0].path)
 
 
-def test_head_is_the_highest_of_all_replicas(federation, replicas, monkeypatch):
-    monkeypatch.setattr("secagg.administration.queries.client.HEAD_GRACE_SECONDS", 30)
+def test_head_is_the_highest_of_all_replicas(federation, replicas):
+    for replica in replicas:
+        replica.quorum = Quorum.ABSENT
     replicas[2].publish_version(b"second")
     manifests = run_operation(federation, replicas, ClusterClient.list_manifests)
     assert [item.data for item in manifests] == replicas[2].manifests
@@ -43,12 +45,11 @@ def test_head_is_the_highest_of_all_replicas(federation, replicas, monkeypatch):
 
 @pytest.mark.parametrize("cut_off_index", [0, 2])
 def test_recovered_majority_outranks_a_later_version_of_a_cut_off_replica(
-    federation, replicas, monkeypatch, cut_off_index
+    federation, replicas, cut_off_index
 ):
-    monkeypatch.setattr("secagg.administration.queries.client.HEAD_GRACE_SECONDS", 30)
     cut_off = replicas[cut_off_index]
     cut_off.publish_version(b"discarded")
-    cut_off.is_waiting = True
+    cut_off.quorum = Quorum.ABSENT
     for replica in replicas:
         if replica is not cut_off:
             replica.recover_state(b"nonce")

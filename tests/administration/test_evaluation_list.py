@@ -4,6 +4,8 @@ import asyncio
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
+import pytest
+
 from secagg.administration.queries import evaluations
 from secagg.administration.queries.evaluations import Evaluation, ModelMetrics
 from secagg.transport.errors import ErrorCode, RequestError
@@ -28,7 +30,10 @@ class FakeClient:
         ]
 
 
-def test_score_of_a_discarded_model_is_not_listed_under_its_successors_number(monkeypatch):
+@pytest.mark.parametrize("has_quorum", [False, True])
+def test_score_of_a_discarded_model_is_not_listed_under_its_successors_number(
+    monkeypatch, has_quorum
+):
     models = [
         ModelMetrics(label, job, version, digest.hex(), {"error": 0.5})
         for label, job, version, digest in [
@@ -50,6 +55,7 @@ def test_score_of_a_discarded_model_is_not_listed_under_its_successors_number(mo
     monkeypatch.setattr(evaluations, "list_evaluation_records", list_records)
     monkeypatch.setattr(evaluations, "load_evaluation", load_evaluation)
     client = FakeClient({"default": [b"initial", b"successor"], "other": [b"initial", b"other"]})
+    client.has_unconfirmed_read = not has_quorum
 
     [evaluation] = asyncio.run(evaluations.list_evaluations(client))
 
@@ -57,8 +63,8 @@ def test_score_of_a_discarded_model_is_not_listed_under_its_successors_number(mo
         ("kept", 0),
         ("1 (discarded)", None),
         ("other=1", 1),
-        ("above-head", 2),
-        ("lost=1", 1),
+        ("above-head (discarded)", None) if has_quorum else ("above-head", 2),
+        ("lost=1 (discarded)", None) if has_quorum else ("lost=1", 1),
         ("file", None),
     ]
     assert all(model.metrics == {"error": 0.5} for model in evaluation.models)

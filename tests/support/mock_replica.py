@@ -10,16 +10,20 @@ from secagg.configuration import Genesis
 from secagg.protocol import wire
 from secagg.protocol.incarnation import RecoveryMark
 from secagg.protocol.manifest import Manifest
+from secagg.protocol.messages import Credentials
 from secagg.protocol.operations import ChangeCredentials, ClusterStatus, OperatorCommand
+from secagg.protocol.reads import CONFIRM_PARAMETER, Quorum, ReadPosition
 from secagg.protocol.storage_status import RepairStatus, StorageStatus
-from secagg.transport.client import RECOVERY_HEADER, UNCONFIRMED_HEADER
+from secagg.protocol.tags import TagList
+from secagg.transport.client import POSITION_HEADER
 from tests.support.tls_servers import serve_tls
 
 
 class MockReplica:
     def __init__(self, node):
         self.node = node
-        self.is_waiting = False
+        self.quorum, self.delay_seconds = Quorum.CONFIRMED, 0
+        self.tags, self.sequence_number, self.signed_renewal = {}, 0, None
         self.recovery_nonce = self.signed_incarnation = self.reported_incarnation = b""
         genesis = wire.decode(node.genesis_path.read_bytes(), Genesis)
         self.settings = genesis.settings
@@ -51,12 +55,20 @@ class MockReplica:
     async def handle_request(self, request):
         if self.is_paused:
             await asyncio.Event().wait()
+        await asyncio.sleep(self.delay_seconds)
         self._rosters[wire.compute_digest(self.signed_roster).hex()] = self.signed_roster
         match request.path.split("/")[2:]:
             case ["head"]:
-                headers = {RECOVERY_HEADER: wire.encode(RecoveryMark(self.recovery_nonce)).hex()}
-                headers |= {UNCONFIRMED_HEADER: "1"} if self.is_waiting else {}
-                return web.Response(body=wire.encode(self.manifests[-1]), headers=headers)
+                return self._create_read_response(request, self.manifests[-1])
+            case ["tags"]:
+                number = self.sequence_number
+                tags = TagList(tags=self.tags, changed_at=number, sequence_number=number)
+                return self._create_read_response(request, tags)
+            case ["tasks" | "privacy"]:
+                return self._create_read_response(request, [])
+            case ["credentials"]:
+                credentials = Credentials(self.signed_revocations, self.signed_renewal)
+                return web.Response(body=wire.encode(credentials))
             case ["status"]:
                 return web.Response(body=wire.encode(self._create_status()))
             case ["storage"] if self.repair:
@@ -96,6 +108,15 @@ class MockReplica:
                     setattr(self, name, getattr(command, name, None) or getattr(self, name))
                 return web.Response()
         return web.json_response({"code": "unavailable", "message": "mock outage"}, status=503)
+
+    def _create_read_response(self, request, value):
+        quorum = self.quorum
+        if quorum is Quorum.CONFIRMED and CONFIRM_PARAMETER not in request.query:
+            quorum = Quorum.PENDING
+        number = self.sequence_number + len(self.manifests)
+        position = ReadPosition(quorum, RecoveryMark(self.recovery_nonce), number)
+        headers = {POSITION_HEADER: wire.encode(position).hex()}
+        return web.Response(body=wire.encode(value), headers=headers)
 
     async def _send_model(self, request, model):
         data = model[request.http_range]

@@ -167,10 +167,12 @@ def download_model(
     def create_client() -> ClusterClient:
         return ClusterClient(directory, timeout_seconds=timeout, job=job)
 
+    def print_warning(message: str) -> None:
+        typer.echo(f"warning: {message}", err=True)
+
     if follow:
-        asyncio.run(
-            follow_model(create_client, output, tag, interval, print_download, print_failure)
-        )
+        reporters = print_download, print_failure, print_warning
+        asyncio.run(follow_model(create_client, output, tag, interval, *reporters))
     selection = version if tag is None else tag
     with show_progress("Downloading") as report_progress:
         manifest = run_with_client(
@@ -223,7 +225,6 @@ def list_tags(
     """List the tags and their versions."""
 
     async def read_versions(client: "ClusterClient") -> dict[str, int]:
-        await client.get_head()  # It shows whether the replicas have a quorum.
         return {name: tag.version for name, tag in sorted((await client.list_tags()).items())}
 
     versions = run_with_client(directory, timeout, read_versions, job=job)

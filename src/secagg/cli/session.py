@@ -12,9 +12,6 @@ if TYPE_CHECKING:
     from secagg.administration.queries.client import ClusterClient
 
 T = TypeVar("T")
-_UNCONFIRMED_WARNING = (
-    "warning: only replicas that wait for a quorum answered, so later versions may exist"
-)
 
 
 def run_with_client(
@@ -26,12 +23,14 @@ def run_with_client(
     import asyncio
 
     from secagg.administration.queries.client import ClusterClient
+    from secagg.administration.queries.current_reads import NO_QUORUM_WARNING
 
     async def run_operation() -> T:
         async with ClusterClient(directory, timeout_seconds=timeout_seconds, job=job) as client:
-            result = await operation(client)
-        if client.is_head_unconfirmed:
-            typer.echo(_UNCONFIRMED_WARNING, err=True)
-        return result
+            try:
+                return await operation(client)
+            finally:
+                if client.has_unconfirmed_read:
+                    typer.echo(f"warning: {NO_QUORUM_WARNING}", err=True)
 
     return asyncio.run(run_operation())

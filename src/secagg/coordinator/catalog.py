@@ -10,6 +10,7 @@ from secagg.coordinator.peers import Peers
 from secagg.errors import UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
+from secagg.protocol.reads import ReadPosition
 from secagg.protocol.rounds.state import get_roster_key, get_version_key
 from secagg.protocol.wire import BlobRef, decode
 from secagg.transport.client import Params
@@ -34,10 +35,18 @@ class Catalog:
         self._cached_head_digest = b""
         self._reads_by_start: dict[int, asyncio.Task[list[bytes]]] = {}
 
-    async def list_records(self, start_key: str, end_key: str, limit: int) -> list[bytes]:
-        """Ask further replicas only while the answer is empty, missing or late."""
+    async def list_records(
+        self, start_key: str, end_key: str, limit: int, position: ReadPosition | None = None
+    ) -> list[bytes]:
+        """Ask further replicas only while the answer is empty, missing or late.
+
+        If `position` is confirmed, only a ledger that has reached it answers, and one suffices.
+        """
         params: dict[str, str | int] = {"start": start_key, "end": end_key, "limit": limit}
-        if (state := self._follower.state) is not None:
+        if position is not None and position.is_confirmed:
+            params["recovery"] = position.recovery.nonce.hex()
+            params["sequence_number"] = position.sequence_number
+        elif (state := self._follower.state) is not None:
             params["recovery"] = state.recovery_nonce.hex()
         replicas = deque(self._peers.list_replicas())
         reads: list[asyncio.Task[list[bytes] | UnavailableError]] = []
@@ -45,7 +54,7 @@ class Catalog:
             while True:
                 results = [read.result() for read in reads if read.done()]
                 answers = [result for result in results if isinstance(result, list)]
-                if any(answers):
+                if any(answers) or (answers and "sequence_number" in params):
                     return max(answers, key=len)
                 if replicas and (not answers or replicas[0] in self._peers.connected_nodes):
                     reads.append(

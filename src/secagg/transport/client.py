@@ -35,10 +35,8 @@ from secagg.transport.traffic import client_traffic
 CHUNK_BYTES = 256 * 1024
 """The size of one write. Larger writes cost more CPU per byte in the TLS layer."""
 MAX_RESPONSE_BYTES = 64 * 2**20
-RECOVERY_HEADER = "Secagg-Recovery"
-"""The `RecoveryMark` of the history of a head, in hexadecimal."""
-UNCONFIRMED_HEADER = "Secagg-Unconfirmed"
-"""Marks the head of a replica that waits for a quorum, and may therefore lack later versions."""
+POSITION_HEADER = "Secagg-Position"
+"""The `ReadPosition` of an answer, in hexadecimal."""
 
 SocketFactory = Callable[[Any], socket.socket]
 Body = BytesLike | AsyncIterable[BytesLike] | None

@@ -113,18 +113,15 @@ class _BackupRun:
         if previous and previous.federation_id != config.federation_id:
             raise ConfigurationError(f"{self._backup.path} is a backup of another federation")
         started_at = time.time()
-        leader_name = None
         with contextlib.suppress(UnavailableError):
-            leader_name = (await client.get_status()).leader
+            await client.get_status()  # The directory stores its revocations.
         stored_entry = self._read_stored_entry()
         runs = {job: self._create_job_run(job) for job in (previous.other_jobs if previous else ())}
         heads = {
             job: await run._fetch_head(stored_entry)
             for job, run in {DEFAULT_JOB: self, **runs}.items()
         }
-        entry, is_from_leader = await self._select_entry(
-            heads[DEFAULT_JOB], leader_name, stored_entry
-        )
+        entry, is_current = await self._select_entry(heads[DEFAULT_JOB], stored_entry)
         federation = upgrade_state(entry.state).state
         verify_policy(config.authority_key, federation.signed_policy, federation.job)
         signed_renewals = await self._copy_renewals(federation.renewals)
@@ -135,7 +132,6 @@ class _BackupRun:
             chain_copy.require_stored_versions(stored_entry, records)
         if stored_entry:
             chain_copy.require_stored_commands(stored_entry.header, records)
-        is_current = is_from_leader and leader_name == federation.leader
         indexes: dict[str, BackupIndex] = {}
         reports: dict[str, BackupReport] = {}
         for job, state in chain_copy.read_states(entry).items():
@@ -190,7 +186,7 @@ class _BackupRun:
         """
         if not self._previous or (job := self._backup.job) == DEFAULT_JOB:
             return
-        entry = await self._client.select_job(DEFAULT_JOB).get_released_entry(0, None)
+        entry, _ = await self._client.select_job(DEFAULT_JOB).get_released_entry(0)
         if job not in upgrade_state(entry.state).state.job_names:
             raise ConfigurationError(
                 f"{self._backup.path} holds versions 0 to {self._previous.head_version} of "
@@ -244,17 +240,13 @@ class _BackupRun:
         )
 
     async def _select_entry(
-        self, head: EncodedManifest, leader_name: str | None, stored_entry: Entry | None
+        self, head: EncodedManifest, stored_entry: Entry | None
     ) -> tuple[Entry, bool]:
-        """Return the newest entry, and whether the leader served it. Any other replica may lag."""
-        if leader_name:
-            with contextlib.suppress(UnavailableError):
-                entry = await self._client.get_released_entry(head.manifest.version, leader_name)
-                return entry, True
-        entry = await self._client.get_released_entry(head.manifest.version, None)
-        if stored_entry and _is_later_entry(stored_entry.header, entry.header):
+        """Return the newest entry, and whether a quorum has confirmed it. Otherwise it may lag."""
+        entry, is_current = await self._client.get_released_entry(head.manifest.version)
+        if not is_current and stored_entry and _is_later_entry(stored_entry.header, entry.header):
             entry = stored_entry
-        return entry, False
+        return entry, is_current
 
     def _read_stored_entry(self) -> Entry | None:
         ledger, previous = self._backup.ledger, self._previous

@@ -304,9 +304,7 @@ async def _add_leader_status(
         if node_status.is_connected:
             node.state = "degraded" if node_status.degradation else "following"
     _get_node_report(report, status.leader).state = "leader"
-    if status.renewals_digest is not None:
-        await client.install_renewal()
-        report.certificate_expiry = get_expiry(client.directory)
+    report.certificate_expiry = get_expiry(client.directory)  # It may have been renewed.
     roster = await client.get_roster(status.roster_digest)
     report.enrolled_site_count = sum(not entry.is_revoked for entry in roster.sites)
     if (name := client.directory.config.name) in roster.index_by_site_id:

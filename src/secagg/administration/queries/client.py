@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import copy
 import io
-import itertools
 import os
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from pathlib import Path
 from typing import IO, Any, Literal, Self, TypeVar
 
@@ -19,6 +19,8 @@ from numpy.typing import NDArray
 
 from secagg.administration.directories import find_client_directory
 from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.administration.queries.credentials import CredentialRefresher
+from secagg.administration.queries.current_reads import Answer, Outage, request_current
 from secagg.administration.queries.download import STALL_TIMEOUT_SECONDS, BlobDownload
 from secagg.administration.queries.failover import (
     RETRY_DELAY_SECONDS,
@@ -47,6 +49,7 @@ from secagg.protocol.operations import (
     OperatorCommand,
 )
 from secagg.protocol.privacy.spending import SpendingRecord
+from secagg.protocol.reads import CONFIRM_PARAMETER, Quorum, ReadPosition
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.tags import Tag, TagList, describe_unknown_tag, parse_tag_name
@@ -55,8 +58,7 @@ from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
 from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
 from secagg.transport.client import (
     MAX_RESPONSE_BYTES,
-    RECOVERY_HEADER,
-    UNCONFIRMED_HEADER,
+    POSITION_HEADER,
     NodeClient,
     Params,
     read_limited,
@@ -67,9 +69,6 @@ from secagg.transport.job_client import create_job_client
 MANIFEST_PAGE_SIZE = 1000
 EVIDENCE_PAGE_SIZE = 100
 MAX_ATTEMPT_COUNT = 1000
-HEAD_GRACE_SECONDS = 0.5
-"""How long the other replicas may take to report a later head than the first answer."""
-_TAG_VISIBILITY_SECONDS = 3.0
 
 T = TypeVar("T")
 BlobKind = Literal["model", "delta", "base", "frozen"]
@@ -100,18 +99,23 @@ class Version:
         return self.manifest.version > 0 and not self.survivor_ids
 
 
-def _parse_recovery_mark(header: str | None) -> RecoveryMark:
+def _parse_position(header: str | None) -> ReadPosition:
     try:
-        return wire.decode(bytes.fromhex(header), RecoveryMark) if header else RecoveryMark()
+        return wire.decode(bytes.fromhex(header), ReadPosition) if header else ReadPosition()
     except ValueError:
-        raise ProtocolError(f"the header {RECOVERY_HEADER} is not hexadecimal") from None
+        raise ProtocolError(f"the header {POSITION_HEADER} is not hexadecimal") from None
+
+
+def _parse_head(data: bytes, endpoint: Endpoint) -> EncodedManifest:
+    return EncodedManifest(wire.decode_message(data, bytes, endpoint.name))
 
 
 class ClusterClient:
     """Reads a cluster and sends commands to it, as a site or an operator. An async context manager.
 
-    Each request goes to the first replica that gives an acceptable answer, and is retried for
-    `timeout_seconds`. Manifests, rosters and models are verified by their digests and signatures.
+    Data that can change is read with `read_current`. Any other request goes to the first replica
+    that gives an acceptable answer. Both retry for `timeout_seconds`. Manifests, rosters and models
+    are verified by their digests and signatures.
     The directory's `Watermark` keeps any answer from going back to an earlier version or to another
     chain. Versions, attempts, settings and the policy are those of `job`.
     """
@@ -131,18 +135,28 @@ class ClusterClient:
         self._proxy = proxy
         self._endpoints = list(self.directory.config.endpoints)
         self._rosters: dict[bytes, Roster] = {}
-        self._waiting_marks: dict[Endpoint, RecoveryMark | None] = {}
-        """For each replica that has reported its head: its mark, or None if it has a quorum."""
+        self._outage: Outage | None = Outage()
+        """None if this client accepts only confirmed answers."""
+        self._unconfirmed_paths: set[str] = set()
 
     @property
-    def is_head_unconfirmed(self) -> bool:
-        """Whether every replica that has reported its head waits for a quorum."""
-        return bool(self._waiting_marks) and None not in self._waiting_marks.values()
+    def has_unconfirmed_read(self) -> bool:
+        """Whether this client, or one of `select_job`, has used an answer without a quorum."""
+        return bool(self._unconfirmed_paths)
 
     async def __aenter__(self) -> Self:
         self._node_client = NodeClient(self.directory, proxy=self._proxy)
         self._client = create_job_client(self._node_client, self.job)
+        self._credentials = CredentialRefresher(
+            self.directory, self.select_job(DEFAULT_JOB)._get_body, self.timeout_seconds
+        )
         return self
+
+    def require_quorum(self) -> Self:
+        """Like `select_job`. The result raises `UnavailableError` for an unconfirmed answer."""
+        other = copy.copy(self)
+        other._outage = None
+        return other
 
     def select_job(self, job: str) -> Self:
         """Return a client of `job` that uses this one's connections, and needs no closing."""
@@ -185,6 +199,57 @@ class ClusterClient:
 
         return await self._request_first(send, retry_missing=retry_missing)
 
+    async def _request_answer(
+        self, endpoint: Endpoint, path: str, parse: Callable[[bytes, Endpoint], T], params: Params
+    ) -> Answer[T]:
+        timeout_seconds = min(self.timeout_seconds, STALL_TIMEOUT_SECONDS)
+        async with self._client.open_response(
+            endpoint, "GET", path, params=params, timeout_seconds=timeout_seconds
+        ) as response:
+            value = parse(await read_limited(response.content, MAX_RESPONSE_BYTES), endpoint)
+        return Answer(endpoint, _parse_position(response.headers.get(POSITION_HEADER)), value)
+
+    async def read_current(
+        self,
+        path: str,
+        parse: Callable[[bytes, Endpoint], T],
+        params: Params = None,
+        validate_answer: Callable[[Answer[T]], None] | None = None,
+    ) -> Answer[T]:
+        """Return the quorum's answer. Without a quorum, set `has_unconfirmed_read`.
+
+        By default, `validate_answer` refuses a history that a known recovery has ended.
+        """
+        params = {**(params or {}), CONFIRM_PARAMETER: 1}
+        answer = await self._credentials.run_read(
+            lambda: request_current(
+                self._endpoints,
+                lambda endpoint: self._request_answer(endpoint, path, parse, params),
+                validate_answer or self._require_live_history,
+                self.timeout_seconds,
+                self._outage,
+            )
+        )
+        self._endpoints = sorted(self._endpoints, key=lambda other: other != answer.endpoint)
+        if answer.position.is_confirmed:
+            self.watermark.record_recovery(answer.position.recovery)
+        else:
+            self._unconfirmed_paths.add(path)
+        return answer
+
+    def _require_live_history(self, answer: Answer[Any]) -> None:
+        position = answer.position
+        if not position.is_confirmed and self.watermark.is_superseded(position.recovery):
+            raise StaleReplicaError(
+                f"{answer.endpoint.name} has missed a `recover` or `restore` that this directory "
+                "has seen, which may have discarded its answer"
+            )
+
+    def _require_live_head(self, answer: Answer[EncodedManifest]) -> None:
+        mark, head = answer.position.recovery, answer.value
+        if self.watermark.may_be_discarded(mark, head.manifest.version, head.digest):
+            self._require_live_history(answer)
+
     def _require_version(self, version: int, min_version: int) -> None:
         if version < min_version:
             raise StaleReplicaError(
@@ -198,7 +263,9 @@ class ClusterClient:
             self._require_version(status.head_version, self.watermark.read_version())
             return status
 
-        status = await self.get_document("/v1/status", parse_status)
+        status = await self._credentials.run_read(
+            lambda: self.get_document("/v1/status", parse_status)
+        )
         self.watermark.record_version(status.head_version)
         self.watermark.record_recovery(RecoveryMark(status.recovery_nonce, status.epoch))
         await apply_credentials(self.directory, Credentials(status.signed_revocations))
@@ -206,29 +273,10 @@ class ClusterClient:
 
     async def get_replica_head(self, endpoint: Endpoint) -> EncodedManifest:
         """Return what one replica knows, which may be older than what was reported before."""
-        timeout_seconds = min(self.timeout_seconds, STALL_TIMEOUT_SECONDS)
-        async with self._client.open_response(
-            endpoint, "GET", "/v1/head", timeout_seconds=timeout_seconds
-        ) as response:
-            body = await read_limited(response.content, MAX_RESPONSE_BYTES)
-        head = EncodedManifest(wire.decode_message(body, bytes, endpoint.name))
-        mark = _parse_recovery_mark(response.headers.get(RECOVERY_HEADER))
-        is_waiting = UNCONFIRMED_HEADER in response.headers
-        self._waiting_marks[endpoint] = mark if is_waiting else None
-        if not is_waiting:
-            self.watermark.record_recovery(mark)
-        if self._may_be_discarded(endpoint, head):
-            raise StaleReplicaError(
-                f"{endpoint.name} has missed a `recover` or `restore` that this directory has "
-                f"seen, which may have discarded its version {head.manifest.version}"
-            )
-        return head
-
-    def _may_be_discarded(self, endpoint: Endpoint, head: EncodedManifest) -> bool:
-        mark = self._waiting_marks[endpoint]
-        return mark is not None and self.watermark.may_be_discarded(
-            mark, head.manifest.version, head.digest
-        )
+        answer = await self._request_answer(endpoint, "/v1/head", _parse_head, None)
+        if answer.position.quorum is Quorum.ABSENT:
+            self._require_live_head(answer)
+        return answer.value
 
     async def get_replica_status(self, endpoint: Endpoint) -> ClusterStatus:
         """Unlike `get_status`, accept a leader whose head is older than what was reported."""
@@ -281,25 +329,13 @@ class ClusterClient:
         `known` is a verified chain from version 0. Where it links a pin to the head, the
         cluster's records of its versions are not read.
         """
-        answers: dict[Endpoint, EncodedManifest] = {}
         pins = self.watermark.list_pins()
 
-        async def ask_replica(endpoint: Endpoint) -> None:
-            head = await self.get_replica_head(endpoint)
-            self._require_version(head.manifest.version, self.watermark.read_version())
-            answers[endpoint] = head
+        def validate_head(answer: Answer[EncodedManifest]) -> None:
+            self._require_live_head(answer)
+            self._require_version(answer.value.manifest.version, self.watermark.read_version())
 
-        await self._request_first(ask_replica)
-        await request_all(self._endpoints[1:], ask_replica, HEAD_GRACE_SECONDS)
-        # A later answer may have shown a recovery that the first replica has missed.
-        heads = [item for key, item in answers.items() if not self._may_be_discarded(key, item)]
-        if not heads:
-            return await self.get_head(known)
-        self._endpoints.sort(key=lambda endpoint: answers.get(endpoint) not in heads)
-        head = max(heads, key=lambda head: head.manifest.version)
-        version = head.manifest.version
-        if any(other.manifest.version == version and other != head for other in heads):
-            raise ProtocolError(f"replicas disagree on version {version}; the chain is forked")
+        head = (await self.read_current("/v1/head", _parse_head, None, validate_head)).value
         for pinned_version, digest in pins:
             is_known = pinned_version < len(known) and known[pinned_version].digest == digest
             if is_known and await self.has_ancestor(head, len(known) - 1, known[-1].digest):
@@ -309,7 +345,7 @@ class ClusterClient:
                     f"version {pinned_version} differs from the one recorded in "
                     f"{self.directory.data_directory}; the version chain is forked"
                 )
-        self.watermark.record_version(version, head.digest)
+        self.watermark.record_version(head.manifest.version, head.digest)
         return head
 
     async def has_ancestor(self, head: EncodedManifest, version: int, digest: bytes) -> bool:
@@ -318,31 +354,23 @@ class ClusterClient:
             return head.digest == digest
         return (await self._list_manifests(version + 1, head))[0].manifest.previous_digest == digest
 
-    async def get_released_entry(self, min_version: int, leader_name: str | None) -> Entry:
-        """Return the newest ledger entry that a replica has released. Works without a quorum.
+    async def get_released_entry(self, min_version: int) -> tuple[Entry, bool]:
+        """Return the newest released ledger entry, and whether a quorum has confirmed that.
 
-        Its head is at least `min_version`. With `leader_name`, only that replica is asked, because
-        only the leader's entry is never behind a confirmed command.
+        Its head is at least `min_version`.
         """
-        entries: dict[str, Entry] = {}
 
-        async def ask_replica(endpoint: Endpoint) -> None:
-            body = await self._get_body(endpoint, "/v1/ledger", {"limit": 1})
-            entry = _parse_entries(body, None)[0]
+        def parse_entry(data: bytes, endpoint: Endpoint) -> Entry:
+            entry = _parse_entries(data, None)[0]
             version = upgrade_state(entry.state).state.head_manifest.version
             if entry.job_id == self.job and version < min_version:
                 raise UnavailableError(
                     f"{endpoint.name} has released version {version}, expected {min_version}"
                 )
-            entries[endpoint.name] = entry
+            return entry
 
-        if leader_name:
-            leaders = [endpoint for endpoint in self._endpoints if endpoint.name == leader_name]
-            await request_first(leaders, ask_replica, self.timeout_seconds)
-            return entries[leader_name]
-        await self._request_first(ask_replica)
-        await request_all(self._endpoints[1:], ask_replica, HEAD_GRACE_SECONDS)
-        return max(entries.values(), key=lambda entry: entry.header.position)
+        answer = await self.read_current("/v1/ledger", parse_entry, {"limit": 1})
+        return answer.value, answer.position.is_confirmed
 
     async def list_entries(self, start: EntryId, stop: EntryId | None) -> list[Entry]:
         """Return the ledger entry `start` and some of its predecessors, which end before `stop`."""
@@ -371,17 +399,21 @@ class ClusterClient:
         )
 
     async def _list_manifests(self, start: int, head: EncodedManifest) -> list[EncodedManifest]:
-        items: list[EncodedManifest] = []
-        while (missing_count := head.manifest.version - start - len(items)) > 0:
-            items += await self._get_page(
-                "/v1/versions",
-                start + len(items),
-                min(missing_count, MANIFEST_PAGE_SIZE),
-                lambda version, data: EncodedManifest(data),
-            )
-        items.append(head)
-        for version, (previous, item) in enumerate(itertools.pairwise(items), start):
-            chain.verify_link(version, previous.digest, item.manifest)
+        """Go back from `head`, so that a page of another history is left to other replicas."""
+        items = [head]
+
+        def parse_page(data: bytes) -> list[EncodedManifest]:
+            page = [EncodedManifest(item) for item in wire.decode(data, list[bytes])[:limit]]
+            if len(page) < limit:
+                raise UnavailableError(f"a replica does not have version {first + len(page)} yet")
+            for version, (previous, item) in enumerate(pairwise([*page, items[0]]), first):
+                chain.verify_link(version, previous.digest, item.manifest)
+            return page
+
+        while (limit := min(items[0].manifest.version - start, MANIFEST_PAGE_SIZE)) > 0:
+            first = items[0].manifest.version - limit
+            params = {"start": first, "limit": limit}
+            items[:0] = await self.get_document("/v1/versions", parse_page, params)
         return items
 
     async def list_manifests(self, start: int = 0) -> list[EncodedManifest]:
@@ -415,38 +447,34 @@ class ClusterClient:
 
     async def list_tags(self) -> dict[str, Tag]:
         """Return the newest tags, never older ones than before. Works without a quorum."""
-        answers: list[TagList] = []
 
-        async def ask_replica(endpoint: Endpoint) -> None:
-            body = await self._get_body(endpoint, "/v1/tags")
-            answer = wire.decode_message(body, TagList, endpoint.name)
-            if answer.sequence_number < self.watermark.read_tag_change():
+        def parse_tags(data: bytes, endpoint: Endpoint) -> TagList:
+            return wire.decode_message(data, TagList, endpoint.name)
+
+        def validate_tags(answer: Answer[TagList]) -> None:
+            self._require_live_history(answer)
+            if self.watermark.precedes_recorded_tags(answer.position):
                 raise StaleReplicaError(
-                    f"{endpoint.name} has missed a change of the tags that "
+                    f"{answer.endpoint.name} has missed a change of the tags that "
                     f"{self.directory.data_directory} records"
                 )
-            answers.append(answer)
 
-        await self._request_first(ask_replica)
-        await request_all(self._endpoints[1:], ask_replica, HEAD_GRACE_SECONDS)
-        newest = max(answers, key=lambda answer: answer.sequence_number)
-        self.watermark.record_tag_change(newest.changed_at)
-        return newest.tags
+        answer = await self.read_current("/v1/tags", parse_tags, None, validate_tags)
+        self.watermark.record_tag_change(answer.value.changed_at, answer.position)
+        return answer.value.tags
 
     async def change_tag(self, name: str, version: int | None) -> Tag | None:
         """Point the tag at `version`, or delete it. Return what it named before."""
-        name, tags = parse_tag_name(name), await self.list_tags()
+        client = self.require_quorum()
+        name, tags = parse_tag_name(name), await client.list_tags()
         target = None
         if version is not None:
-            target = Tag(version, (await self._get_encoded_manifest(version)).digest)
+            target = Tag(version, (await client._get_encoded_manifest(version)).digest)
         elif name not in tags:
             raise ConfigurationError(describe_unknown_tag(name, tags))
-        await self.send_command(ChangeTag(name, target))
-        # The workers that serve reads learn of a commit slightly after the leader confirms it.
-        with contextlib.suppress(TimeoutError, UnavailableError):
-            async with asyncio.timeout(_TAG_VISIBILITY_SECONDS):
-                while (await self.list_tags()).get(name) != target:
-                    await asyncio.sleep(RETRY_DELAY_SECONDS)
+        await client.send_command(ChangeTag(name, target))
+        with contextlib.suppress(UnavailableError):
+            await client.list_tags()  # The watermark then excludes the earlier tags.
         return tags.get(name)
 
     async def iterate_evidence(
@@ -536,34 +564,33 @@ class ClusterClient:
         return records
 
     async def _get_attempt_page(self, start: int, limit: int) -> list[AttemptRecord]:
-        def parse_records(data: bytes) -> list[AttemptRecord]:
+        def parse_records(data: bytes, endpoint: Endpoint) -> list[AttemptRecord]:
             return wire.decode(data, list[AttemptRecord])
 
-        return await self.get_document(
-            "/v1/attempts", parse_records, {"start": start, "limit": limit}
-        )
+        params = {"start": start, "limit": limit}
+        return (await self.read_current("/v1/attempts", parse_records, params)).value
 
     async def list_spending(self) -> list[SpendingRecord]:
         """Return the record of every private attempt of every job."""
         records: list[SpendingRecord] = []
 
-        def parse_page(data: bytes) -> list[SpendingRecord]:
+        def parse_page(data: bytes, endpoint: Endpoint) -> list[SpendingRecord]:
             page = [wire.decode(item, SpendingRecord) for item in wire.decode(data, list[bytes])]
             if page and records and page[-1].key <= records[-1].key:
                 raise ProtocolError("a page of the privacy records ends before its start")
             return page
 
-        while page := await self.get_document(
-            "/v1/privacy", parse_page, {"after": records[-1].key if records else ""}
-        ):
+        while True:
+            params = {"after": records[-1].key if records else ""}
+            if not (page := (await self.read_current("/v1/privacy", parse_page, params)).value):
+                return records
             records += page
-        return records
 
     async def get_audit_log(self) -> AuditPage:
         """Return all pages of the command log as one."""
         start = 0
 
-        def parse_page(data: bytes) -> AuditPage:
+        def parse_page(data: bytes, endpoint: Endpoint) -> AuditPage:
             page = wire.decode(data, AuditPage)
             if page.records and page.records[-1].sequence_number < start:
                 raise ProtocolError(f"a page of the audit log ends before start={start}")
@@ -572,19 +599,12 @@ class ClusterClient:
         records: list[AuditRecord] = []
         corrupt_keys: set[str] = set()
         while True:
-            page = await self.get_document("/v1/audit", parse_page, {"start": start})
+            page = (await self.read_current("/v1/audit", parse_page, {"start": start})).value
             corrupt_keys.update(page.corrupt_keys)
             if not page.records:
                 return AuditPage(tuple(records), tuple(sorted(corrupt_keys)))
             records += page.records
             start = records[-1].sequence_number + 1
-
-    async def install_renewal(self) -> None:
-        """Install this directory's renewed certificate, if the cluster has one."""
-        credentials = await self.get_document(
-            "/v1/credentials", lambda data: wire.decode(data, Credentials)
-        )
-        await apply_credentials(self.directory, credentials)
 
     async def send_command(self, command: OperatorCommand) -> None:
         """Send `command` to one replica at a time, and only to one that has just answered.

@@ -97,10 +97,12 @@ async def list_evaluations(client: ClusterClient) -> list[Evaluation]:
                 digests[job, item.manifest.version] = item.manifest.model.digest.hex()
 
     def label_model(model: ModelMetrics) -> ModelMetrics:
-        """A version above the head keeps its number, because the replica may only lag."""
+        """Without a quorum, a version above the head keeps its number: the replica may lag."""
         if model.job != client.job:
             model = replace(model, label=qualify_label(model.label, model.job))
-        if digests.get((model.job, model.version), model.digest) == model.digest:
+        digest = digests.get((model.job, model.version))
+        may_lag = digest is None and client.has_unconfirmed_read
+        if model.version is None or may_lag or digest == model.digest:
             return model
         return replace(model, label=f"{model.label} (discarded)", version=None)
 

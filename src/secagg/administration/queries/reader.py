@@ -4,6 +4,7 @@ import asyncio
 import json
 import operator
 import os
+import warnings
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -19,12 +20,13 @@ from secagg.administration.control.evaluation import run_evaluation
 from secagg.administration.control.tasks import TaskOptions, run_task
 from secagg.administration.directories import FederationDirectory, find_client_directory
 from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.current_reads import NO_QUORUM_WARNING
 from secagg.administration.queries.evaluations import (
     Evaluation,
     describe_evaluation,
     list_evaluations,
 )
-from secagg.errors import ConfigurationError
+from secagg.errors import ConfigurationError, NoQuorumWarning, SecaggError
 from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import ConfigValue, TrainerConfig
@@ -34,6 +36,9 @@ from secagg.protocol.vector.server_step import derive_average
 
 T = TypeVar("T")
 Arrays = dict[str, NDArray[Any]]
+
+# By default, a service would be warned only of its first outage.
+warnings.simplefilter("always", NoQuorumWarning, append=True)
 
 
 @dataclass(frozen=True)
@@ -115,8 +120,9 @@ class Client:
     """Reads one job's versions, with the credentials of a site, operator or federation directory.
 
     Every model is verified by its digest, and neither a tag nor the newest version ever goes back
-    to an earlier state. One running replica is enough. Each call blocks, opens its own connections
-    and retries for `timeout_seconds`; it then raises `secagg.errors.UnavailableError`.
+    to an earlier state. One running replica is enough, but a call that no quorum has confirmed
+    issues a `secagg.errors.NoQuorumWarning`. Each call blocks, opens its own connections and
+    retries for `timeout_seconds`; it then raises `secagg.errors.UnavailableError`.
 
     Without `version` or `tag`, a method selects the newest version.
     """
@@ -138,20 +144,23 @@ class Client:
     def _run_operation(self, operation: Callable[[ClusterClient], Awaitable[T]]) -> T:
         """A thread runs it, because the caller's may have an event loop, as in a notebook."""
 
+        client = ClusterClient(
+            self.directory, timeout_seconds=self._timeout_seconds, proxy=self._proxy, job=self.job
+        )
+
         async def run_with_client() -> T:
-            async with ClusterClient(
-                self.directory,
-                timeout_seconds=self._timeout_seconds,
-                proxy=self._proxy,
-                job=self.job,
-            ) as client:
+            async with client:
                 return await operation(client)
 
         executor = ThreadPoolExecutor(1)
         try:
             return executor.submit(asyncio.run, run_with_client()).result()
+        except OSError as error:
+            raise SecaggError(f"the client of {self.directory} failed: {error}") from error
         finally:
             executor.shutdown(wait=False)
+            if client.has_unconfirmed_read:
+                warnings.warn(NO_QUORUM_WARNING, NoQuorumWarning, stacklevel=3)
 
     def list_versions(self, start: int = 0) -> list[VersionInfo]:
         """Return the versions from `start` on, oldest first."""

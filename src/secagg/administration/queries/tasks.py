@@ -9,6 +9,7 @@ from secagg.administration.queries.client import ClusterClient
 from secagg.errors import ConfigurationError, ProtocolError, SecaggError
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster
+from secagg.protocol.messages import Endpoint
 from secagg.protocol.task_values import decode_sums
 from secagg.protocol.tasks.context import TaskContext
 from secagg.protocol.tasks.failures import describe_exclusions
@@ -66,7 +67,7 @@ async def list_task_records(client: ClusterClient, after_id: bytes = b"") -> lis
     client = client.select_job(DEFAULT_JOB)  # The paths of tasks name no job.
     records: list[TaskRecord] = []
 
-    def parse_page(data: bytes) -> list[TaskRecord]:
+    def parse_page(data: bytes, endpoint: Endpoint) -> list[TaskRecord]:
         page = [decode(item, TaskRecord) for item in decode(data, list[bytes])]
         for record in page:
             verify_task(client.directory.config.authority_key, record.task)
@@ -74,12 +75,12 @@ async def list_task_records(client: ClusterClient, after_id: bytes = b"") -> lis
             raise ProtocolError(f"a page of the task records ends before {after_id.hex()}")
         return page
 
-    while page := await client.get_document(
-        "/v1/tasks", parse_page, {"start": after_id.hex() + "00"}
-    ):
+    while True:
+        params = {"start": after_id.hex() + "00"}
+        if not (page := (await client.read_current("/v1/tasks", parse_page, params)).value):
+            return records
         records += page
         after_id = page[-1].request.task_id
-    return records
 
 
 async def find_task_record(client: ClusterClient, name_or_id: str) -> TaskRecord:

@@ -1,18 +1,18 @@
 """The highest version that a client directory has seen, through commands or as a running site."""
 
-import contextlib
 import fcntl
-from collections.abc import Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from secagg.configuration import ClientDirectory
-from secagg.errors import ProtocolError
+from secagg.errors import ProtocolError, SecaggError
 from secagg.protocol import wire
 from secagg.protocol.incarnation import RecoveryMark
 from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.reads import ReadPosition
 from secagg.site.models.model_cache import list_model_files
 from secagg.site.rounds.guard import open_guard, read_guard_state
 from secagg.storage.files import (
@@ -25,6 +25,10 @@ from secagg.storage.files import (
 from secagg.storage.ownership import preserve_owner
 
 
+class WatermarkError(SecaggError):
+    """The directory cannot store what it has seen."""
+
+
 class _Record(wire.Document, frozen=True):
     highest_version: int = 0
     """May exceed the pinned version, because a status report has no digest."""
@@ -35,6 +39,13 @@ class _Record(wire.Document, frozen=True):
     jobs, so only the record of the default job has it."""
     tags_changed_at: int = 0
     """The highest `TagList.changed_at` seen."""
+    tags_nonce: bytes | None = None
+    """The recovery nonce of that list's history. None if an earlier release recorded the list."""
+
+    def is_tag_history_replaced(self, position: ReadPosition) -> bool:
+        """Two restores of one backup use the same sequence numbers, so those cannot decide."""
+        is_recovered = position.recovery.nonce not in (b"", self.tags_nonce)
+        return position.is_confirmed and is_recovered
 
 
 @dataclass(frozen=True)
@@ -72,53 +83,61 @@ class Watermark:
             pins.append((site_state.version, site_state.version_digest))
         return pins
 
-    @contextlib.contextmanager
-    def _lock_record(self) -> Iterator[None]:
-        create_directory(self.path.parent)
-        with (
-            preserve_owner(self.directory.data_directory),
-            self.path.with_suffix(".lock").open("a") as lock_file,
-        ):
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
-            yield
+    def _update_record(self, update: Callable[[_Record], _Record]) -> None:
+        if update(record := self._read_record()) == record:
+            return
+        try:
+            with preserve_owner(self.directory.data_directory):
+                create_directory(self.path.parent)
+                with self.path.with_suffix(".lock").open("a") as lock_file:
+                    fcntl.flock(lock_file, fcntl.LOCK_EX)
+                    write_state_file(self.path, wire.encode(update(self._read_record())))
+        except OSError as error:
+            raise WatermarkError(
+                f"cannot write {self.path}: {error.strerror}. {self.directory.data_directory} "
+                "must be writable, because it keeps later reads from going back"
+            ) from None
 
     def record_version(self, version: int, digest: bytes | None = None) -> None:
-        with self._lock_record():
-            old = self._read_record()
-            pin = old.pin
+        def update_record(record: _Record) -> _Record:
+            pin = record.pin
             if digest and (pin is None or version > pin[0]):
                 pin = (version, digest)
-            record = replace(old, highest_version=max(version, old.highest_version), pin=pin)
-            if record != old:
-                write_state_file(self.path, wire.encode(record))
+            return replace(record, highest_version=max(version, record.highest_version), pin=pin)
 
-    def read_tag_change(self) -> int:
-        return self._read_record().tags_changed_at
+        self._update_record(update_record)
 
-    def record_tag_change(self, changed_at: int) -> None:
-        if changed_at > self.read_tag_change():
-            with self._lock_record():
-                if changed_at > (record := self._read_record()).tags_changed_at:
-                    record = replace(record, tags_changed_at=changed_at)
-                    write_state_file(self.path, wire.encode(record))
+    def precedes_recorded_tags(self, position: ReadPosition) -> bool:
+        record = self._read_record()
+        is_lower = position.sequence_number < record.tags_changed_at
+        return is_lower and not record.is_tag_history_replaced(position)
+
+    def record_tag_change(self, changed_at: int, position: ReadPosition) -> None:
+        def update_record(record: _Record) -> _Record:
+            if changed_at > record.tags_changed_at or record.is_tag_history_replaced(position):
+                nonce = position.recovery.nonce
+                return replace(record, tags_changed_at=changed_at, tags_nonce=nonce)
+            return record
+
+        self._update_record(update_record)
 
     def record_recovery(self, mark: RecoveryMark) -> None:
         """A majority of the replicas must follow `mark`."""
-        shared = Watermark(self.directory)
-        if mark.nonce != shared._read_record().recovery.nonce:
-            with shared._lock_record():
-                record = replace(shared._read_record(), recovery=mark)
-                write_state_file(shared.path, wire.encode(record))
+        Watermark(self.directory)._update_record(
+            lambda old: old if old.recovery.nonce == mark.nonce else replace(old, recovery=mark)
+        )
+
+    def is_superseded(self, mark: RecoveryMark) -> bool:
+        """Whether a recorded recovery has ended the history of `mark`."""
+        return Watermark(self.directory)._read_record().recovery.supersedes(mark)
 
     def may_be_discarded(self, mark: RecoveryMark, version: int, digest: bytes) -> bool:
         """Whether this head precedes a recorded recovery, and is not known to have survived it."""
         is_kept = version == 0 or (version, digest) in self.list_pins()
-        return not is_kept and Watermark(self.directory)._read_record().recovery.supersedes(mark)
+        return not is_kept and self.is_superseded(mark)
 
     def reset_version(self, version: int, digest: bytes) -> None:
-        with self._lock_record():
-            record = _Record(version, (version, digest), self._read_record().recovery)
-            write_state_file(self.path, wire.encode(record))
+        self._update_record(lambda old: _Record(version, (version, digest), old.recovery))
 
 
 async def accept_lost_versions(

@@ -31,6 +31,10 @@ class RecordServer:
             if entry is None or StateRecord(entry.state).state.recovery_nonce.hex() != nonce:
                 raise UnavailableError("this replica's ledger follows another recovery")
             self._released_nonce = nonce
+        if min_number := parse_integer(request, "sequence_number", default=0, maximum=2**63):
+            entry = self._ledger.released
+            if entry is None or StateRecord(entry.state).state.sequence_number < min_number:
+                raise UnavailableError(f"this replica's ledger lacks sequence_number={min_number}")
         start, end = request.query["start"], request.query["end"]
         # No peer of a single replica can supply a lost attempt record later.
         is_optional = self._is_single and start.startswith(_ATTEMPT_KEY_PREFIX)

@@ -36,6 +36,7 @@ from secagg.coordinator.leader.spending import load_spending_account, record_own
 from secagg.coordinator.leader.standby import StandbyDriver
 from secagg.coordinator.leader.state_store import StateRecord, StateStore
 from secagg.coordinator.leader.status import build_status
+from secagg.coordinator.leader.term_confirmation import TermConfirmation
 from secagg.coordinator.ledger.replica import LedgerReplica
 from secagg.coordinator.ledger.tail import SupersededError, Tail, read_tail
 from secagg.coordinator.ledger.writer import LedgerWriter
@@ -54,6 +55,7 @@ from secagg.protocol.operations import (
     ClusterStatus,
     OperatorCommand,
 )
+from secagg.protocol.reads import READ_INDEX_PATH, Quorum, create_read_index
 from secagg.protocol.rounds.joint_draw import JointDraw
 from secagg.protocol.rounds.state import Checkpoint, get_audit_key
 from secagg.protocol.rounds.transitions import Proposal, claim_leadership
@@ -85,6 +87,7 @@ class Leadership:
         self._hub = LinkHub(self._links, services.config.name if services.is_read_only else None)
         self._judge = Judge([replica.name for replica in services.config.replicas])
         self._aggregators = AggregatorRegistry(services, self._hub)
+        self._confirmation = TermConfirmation(ledger, services.peers)
         self._term: StateStore | None = None
         """Set while this replica leads."""
         self._reduced_shares = ReducedShareCache()
@@ -99,10 +102,12 @@ class Leadership:
         return [
             web.get(LINK_PATH, self._hub.handle_link),
             web.post("/v1/checkpoints", self.commit_checkpoint),
+            self._confirmation.create_route(),
             *list_leader_task_routes(self._get_tasks),
             *add_job_paths(
                 [
                     web.get("/v1/status", self.send_status),
+                    web.get(READ_INDEX_PATH, self.send_read_index),
                     web.get("/v1/vote", self.confirm_vote),
                     web.get("/v1/audit", self.send_audit_records),
                     web.post("/v1/commands", self.execute_command),
@@ -114,7 +119,7 @@ class Leadership:
     async def send_audit_records(self, request: web.Request) -> web.Response:
         """No later leader exists after the read, so a page omits no confirmed command."""
         start = parse_integer(request, "start", default=0, maximum=_MAX_SEQUENCE_NUMBER)
-        await self._verify_epoch(self._get_term())
+        await self._confirm_term()
         lost_keys: list[str] = []
         records = await self._ledger.list_records(
             get_audit_key(start),
@@ -125,10 +130,21 @@ class Leadership:
         commands = tuple(decode(value, AuditRecord) for _, value in records)
         return create_response(AuditPage(commands, tuple(lost_keys)))
 
-    async def _verify_epoch(self, term: StateStore) -> None:
-        state = StateRecord((await self._read_tail()).entry.state).state
-        if state.epoch > term.federation.epoch:
+    async def send_read_index(self, request: web.Request) -> web.Response:
+        job, term = parse_job_name(request), await self._confirm_term()
+        if job not in term.states:
+            raise ConfigurationError(describe_unknown_job(job, term.federation.job_names))
+        return create_response(create_read_index(term.states[job], Quorum.CONFIRMED))
+
+    async def _confirm_term(self) -> StateStore:
+        """The store is read too, because a ledger may have come back with an old disk."""
+        term = self._get_term()
+        tail, _ = await asyncio.gather(
+            self._read_tail(), self._confirmation.confirm_term(term.federation)
+        )
+        if (state := StateRecord(tail.entry.state).state).epoch > term.federation.epoch:
             raise UnavailableError(f"{state.leader} leads in epoch {state.epoch}")
+        return term
 
     async def _read_tail(self) -> Tail:
         if self._services.is_read_only:

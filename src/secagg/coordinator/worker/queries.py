@@ -26,18 +26,19 @@ from secagg.coordinator.services import NodeServices
 from secagg.coordinator.storage_status import build_storage_status
 from secagg.coordinator.worker.admission import find_site_index, get_connection
 from secagg.coordinator.worker.catch_ups import CatchUpCache
+from secagg.coordinator.worker.read_index import add_position, create_read_response, get_read_index
 from secagg.coordinator.worker.roster_deltas import RosterDeltaCache
 from secagg.errors import UnavailableError
-from secagg.protocol.incarnation import MAX_ATTEMPT, RecoveryMark
+from secagg.protocol.incarnation import MAX_ATTEMPT
 from secagg.protocol.jobs import get_job_path
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import MAX_COMMAND_BYTES, AttemptRecord
 from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
+from secagg.protocol.reads import CONFIRM_PARAMETER, ReadIndex, ReadPosition
 from secagg.protocol.rounds.state import get_attempt_key
-from secagg.protocol.tags import TagList
-from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
+from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode
 from secagg.storage.blobs import BlobReader
-from secagg.transport.client import RECOVERY_HEADER, UNCONFIRMED_HEADER, Params
+from secagg.transport.client import Params
 from secagg.transport.errors import ErrorCode, RequestError
 
 MAX_EVIDENCE_PAGE_SIZE = 100
@@ -111,14 +112,15 @@ class QueryHandlers:
         ]
 
     async def send_head(self, request: web.Request) -> web.Response:
-        if (state := self._services.follower.state) is None:
-            raise UnavailableError("this node has no state yet")
-        response = create_response(state.head)
-        mark = RecoveryMark(state.recovery_nonce, state.epoch)
-        response.headers[RECOVERY_HEADER] = encode(mark).hex()
-        if self._services.is_read_only or not self._services.links.reaches_majority:
-            response.headers[UNCONFIRMED_HEADER] = "1"
-        return response
+        index = await self._get_read_index(request)
+        return create_read_response(index.head, index.position)
+
+    async def _get_read_index(self, request: web.Request) -> ReadIndex:
+        connection = get_connection(request)
+        if CONFIRM_PARAMETER in request.query and connection.identity.role != "operator":
+            await connection.quota.wait_for_query_budget()
+            connection.quota.charge_query(_MIN_QUERY_BYTES)
+        return await get_read_index(self._services, request)
 
     async def _list_manifests(self, request: web.Request, max_limit: int) -> list[bytes]:
         start = parse_integer(request, "start", default=0)
@@ -277,15 +279,8 @@ class QueryHandlers:
         )
 
     async def send_tags(self, request: web.Request) -> web.Response:
-        if (state := self._services.follower.state) is None:
-            raise UnavailableError("this node has no state yet")
-        return create_response(
-            TagList(
-                tags=state.tags,
-                changed_at=state.tags_changed_at,
-                sequence_number=state.sequence_number,
-            )
-        )
+        index = await self._get_read_index(request)
+        return create_read_response(index.tags, index.position)
 
     async def send_policy(self, request: web.Request) -> web.Response:
         if (state := self._services.follower.state) is None:
@@ -326,34 +321,49 @@ class QueryHandlers:
     async def send_attempts(self, request: web.Request) -> web.Response:
         start = parse_integer(request, "start", default=0, maximum=MAX_ATTEMPT)
         limit = parse_integer(request, "limit", default=MAX_PAGE_SIZE, maximum=MAX_PAGE_SIZE)
+        position = (await get_read_index(self._services, request)).position
         records = await self._catalog.list_records(
             get_attempt_key(start, self._services.job),
             get_attempt_key(MAX_ATTEMPT + 1, self._services.job),
             max(limit, 1),
+            position,
         )
-        return create_response([decode(record, AttemptRecord) for record in records[:limit]])
+        attempts = [decode(record, AttemptRecord) for record in records[:limit]]
+        return create_read_response(attempts, position)
 
     async def send_spending(self, request: web.Request) -> web.Response:
         """Send the encoded records of all jobs whose keys follow the key `after`."""
         start = max(request.query.get("after", "") + "0", SPENDING_KEY_PREFIX)
         end = SPENDING_KEY_PREFIX + "~"
-        return create_response(await self._catalog.list_records(start, end, _SPENDING_PAGE_SIZE))
+        return await self.send_records(request, start, end, _SPENDING_PAGE_SIZE)
+
+    async def send_records(
+        self, request: web.Request, start_key: str, end_key: str, limit: int
+    ) -> web.Response:
+        position = (await get_read_index(self._services, request)).position
+        records = await self._catalog.list_records(start_key, end_key, limit, position)
+        return create_read_response(records, position)
 
     async def send_status(self, request: web.Request) -> web.Response:
         return await self.forward_query("/v1/status")
 
     async def send_audit_records(self, request: web.Request) -> web.Response:
         start = parse_integer(request, "start", default=0, maximum=2**62)
-        return await self.forward_query("/v1/audit", {"start": start})
+        position = (await get_read_index(self._services, request)).position
+        return add_position(await self.forward_query("/v1/audit", {"start": start}), position)
 
     async def send_ledger_page(self, request: web.Request) -> web.Response:
         config, peers = self._services.config, self._services.peers
         if not config.is_replica:
             raise RequestError(ErrorCode.NOT_FOUND, "an aggregator stores no ledger")
-        core = peers.get_core_endpoint(config.address)
+        core, position = peers.get_core_endpoint(config.address), ReadPosition()
+        if CONFIRM_PARAMETER in request.query:
+            position = (await get_read_index(self._services, request)).position
+        if position.is_confirmed:  # Any other ledger learns of a release later.
+            core = self._services.links.get_leader_endpoint()
         params = {key: request.query[key] for key in request.query.keys() & _LEDGER_PARAMETERS}
         body = await peers.client.request(core, "GET", LEDGER_PATH, params=params)
-        return web.Response(body=body)
+        return add_position(web.Response(body=body), position)
 
     async def send_credentials(self, request: web.Request) -> web.Response:
         identity = get_connection(request).identity

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from aiohttp import web
 
-from secagg.coordinator.http import create_response, parse_digest, read_body
+from secagg.coordinator.http import parse_digest, read_body
 from secagg.coordinator.job_routes import add_job_paths
 from secagg.coordinator.services import ProcessServices
 from secagg.coordinator.tasks.routing import parse_task_id
@@ -56,8 +56,8 @@ class TaskQueryHandlers:
             start = bytes.fromhex(request.query.get("start", ""))
         except ValueError:
             raise RequestError(ErrorCode.BAD_REQUEST, "start must be hexadecimal") from None
-        records = await self._catalog.list_records(get_task_key(start), TASK_KEYS_END, _PAGE_SIZE)
-        return create_response(records)
+        queries = self._get_queries(DEFAULT_JOB)
+        return await queries.send_records(request, get_task_key(start), TASK_KEYS_END, _PAGE_SIZE)
 
     async def send_result_part(self, request: web.Request) -> web.Response:
         key = get_result_part_key(parse_digest(request, "digest"))

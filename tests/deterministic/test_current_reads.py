@@ -1,0 +1,106 @@
+"""Reads of a client that reaches a replica without a quorum, and possibly the others too."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from secagg.administration.queries.client import ClusterClient
+from secagg.administration.queries.tasks import list_task_records
+from secagg.coordinator.leader.leadership import Leadership
+from secagg.coordinator.leader.state_store import StateRecord
+from secagg.errors import UnavailableError
+from tests.deterministic import faults
+from tests.deterministic.schedules import FOREVER_SECONDS
+from tests.deterministic.store import MemberStore
+from tests.deterministic.test_tasks import allow_round_failures, open_running_world
+
+
+def prefer_replica(client, node):
+    client._endpoints.sort(key=lambda endpoint: endpoint.name != node.name)
+    return client
+
+
+async def read_everything(client, node):
+    reads = (
+        ClusterClient.list_tags,
+        list_task_records,
+        ClusterClient.get_audit_log,
+        ClusterClient.list_attempts,
+        ClusterClient.get_head,
+        lambda client: client.get_released_entry(0),
+    )
+    return [await read(prefer_replica(client, node)) for read in reads], client.has_unconfirmed_read
+
+
+@pytest.mark.parametrize("is_leader", [False, True], ids=["follower", "leader"])
+@pytest.mark.parametrize("latency", [0.005, 0.3])
+def test_quorum_answers_every_read_beside_a_cut_off_replica(is_leader, latency):
+    with open_running_world() as world:
+        allow_round_failures(world)
+        world.call_client(lambda client: client.change_tag("production", 0))
+        first_id = world.wait_for_record(world.submit_task()).request.task_id
+        node = next(node for node in world.nodes if (node is world.leader) == is_leader)
+        faults.cut_off_peers(world, node, FOREVER_SECONDS)
+        world.wait_for_version(version := world.checker.head_version + 2, 120)
+        second_id = world.wait_for_record(world.submit_task()).request.task_id
+        world.reader.latency = latency
+        world.call_client(lambda client: prefer_replica(client, node).change_tag("production", 2))
+
+        values, is_unconfirmed = world.call_client(lambda client: read_everything(client, node))
+
+        tags, tasks, audit_log, attempts, head, (entry, is_current) = values
+        assert not is_unconfirmed and is_current
+        assert tags["production"].version == 2
+        assert [record.request.task_id for record in tasks] == [first_id, second_id]
+        assert audit_log.records[-1].values["version"] == 2
+        assert version in [record.version for record in attempts]
+        assert head.manifest.version >= version
+        assert StateRecord(entry.state).state.tags == tags
+
+
+def test_replica_without_a_quorum_answers_unconfirmed():
+    async def read_tasks(client):
+        return len(await list_task_records(client)), client.has_unconfirmed_read
+
+    with open_running_world() as world:
+        allow_round_failures(world)
+        world.run_task()
+        for node in world.nodes:
+            if node is not world.leader:
+                faults.isolate(world, node, FOREVER_SECONDS)
+
+        assert world.call_client(read_tasks) == (1, True)
+
+
+def test_deposed_leader_confirms_nothing_even_if_its_store_serves_stale_reads(monkeypatch):
+    """The leader also fails to notice the end of its term, as in the moment after a pause."""
+
+    async def wait_forever(*arguments):
+        await asyncio.Future()
+
+    monkeypatch.setattr(Leadership, "_watch_quorum", wait_forever)
+    with open_running_world() as world:
+        allow_round_failures(world)
+        world.run_for(5)
+        deposed, read_record = world.leader, MemberStore.get
+        stale_records = {}
+
+        async def read_stale_record(store, key):
+            if store._machine is not deposed:
+                return await read_record(store, key)
+            return stale_records[key]
+
+        stale_records |= world.store._records
+        monkeypatch.setattr(MemberStore, "get", read_stale_record)
+        faults.cut_off_peers(world, deposed, FOREVER_SECONDS)
+        assert world.run_for(60, lambda: world.leader is not deposed)
+        for node in world.nodes:
+            if node is not deposed:
+                world.network.block_path(world.reader, node, FOREVER_SECONDS)
+
+        async def read_audit_log(client):
+            with contextlib.suppress(UnavailableError):
+                return await client.get_audit_log()
+
+        assert world.call_client(read_audit_log) is None
