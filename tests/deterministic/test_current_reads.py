@@ -10,6 +10,7 @@ from secagg.administration.queries.tasks import list_task_records
 from secagg.coordinator.leader.leadership import Leadership
 from secagg.coordinator.leader.state_store import StateRecord
 from secagg.errors import UnavailableError
+from secagg.storage.ledger.core_interface import TAIL_KEY
 from tests.deterministic import faults
 from tests.deterministic.schedules import FOREVER_SECONDS
 from tests.deterministic.store import MemberStore
@@ -84,14 +85,13 @@ def test_deposed_leader_confirms_nothing_even_if_its_store_serves_stale_reads(mo
         allow_round_failures(world)
         world.run_for(5)
         deposed, read_record = world.leader, MemberStore.get
-        stale_records = {}
+        stale_tail = world.store.get_record(TAIL_KEY)
 
         async def read_stale_record(store, key):
-            if store._machine is not deposed:
-                return await read_record(store, key)
-            return stale_records[key]
+            if store._machine is deposed and key == TAIL_KEY:
+                return stale_tail
+            return await read_record(store, key)
 
-        stale_records |= world.store._records
         monkeypatch.setattr(MemberStore, "get", read_stale_record)
         faults.cut_off_peers(world, deposed, FOREVER_SECONDS)
         assert world.run_for(60, lambda: world.leader is not deposed)

@@ -369,7 +369,12 @@ class ClusterClient:
                 )
             return entry
 
-        answer = await self.read_current("/v1/ledger", parse_entry, {"limit": 1})
+        def validate_entry(answer: Answer[Entry]) -> None:
+            head = EncodedManifest(upgrade_state(answer.value.state).state.head)
+            job_client = self.select_job(answer.value.job_id)
+            job_client._require_live_head(Answer(answer.endpoint, answer.position, head))
+
+        answer = await self.read_current("/v1/ledger", parse_entry, {"limit": 1}, validate_entry)
         return answer.value, answer.position.is_confirmed
 
     async def list_entries(self, start: EntryId, stop: EntryId | None) -> list[Entry]:
