@@ -17,3 +17,5 @@
   A site that only decays its weights sends what a healthy site with a small update sends.
 - **Cost:** The size report grows from 912 to 1,009 counters, which is 33 more field elements at 600 sites. The coordinator learns the anonymous histogram of the idle sites' counts. The wire format changes.
 - **Test:** `test_idle_sites_neither_hide_an_outlier_nor_make_one` and `test_idle_site_is_an_outlier_only_beside_all_counts`.
+- **Found in the first fix,** by an independent test: with one active site, the public limit gave its count within 41%. Limits now follow from the active sites only if there are `min_changed_sites` of them;
+  with fewer, the count has no limit. And idle sites that advanced a counter by 1 still excluded sites that advanced one by 50,000, so the integer medians now omit the smallest values instead of zeros.

@@ -636,7 +636,7 @@ def list_outliers_beside_idle_sites(idle_rows, rows):
     bug=st.sampled_from([{}, {"weight": 11.0}, {"weight": 1e6}, {"sample_count": 10**9}]),
 )
 def test_idle_sites_neither_hide_an_outlier_nor_make_one(idle_count, active_count, idle_row, bug):
-    row = {"weight": 1e-3, "sample_count": 50_000, "counter": 100}
+    row = {"weight": 1e-3, "sample_count": 50_000, "counter": 50_000}
 
     outliers = list_outliers_beside_idle_sites(
         [idle_row] * idle_count, [row | bug] + [row] * active_count
@@ -651,3 +651,19 @@ def test_idle_site_is_an_outlier_only_beside_all_counts():
     outliers = list_outliers_beside_idle_sites(idle_rows, [{"weight": 1.0, "sample_count": 10}] * 3)
 
     assert outliers == [3]
+
+
+@pytest.mark.parametrize("active_count", [1, 2])
+def test_limits_disclose_no_size_of_fewer_sites_than_a_version_needs(active_count):
+    base = {"weight": np.zeros(1), "counter": np.zeros(1, np.int64)}
+
+    def derive_limits(row):
+        rows = [row] * active_count + [{"sample_count": 1}] * 5
+        results = [add_changes(rows.__getitem__, base, index) for index in range(len(rows))]
+        run = Aggregation(base, results)
+        assert not run.outlier_errors
+        return run.sizes.limits
+
+    small = derive_limits({"weight": 1e-3, "sample_count": 100})
+
+    assert derive_limits({"weight": 0.5, "sample_count": 700_000}) == small

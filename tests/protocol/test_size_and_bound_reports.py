@@ -36,7 +36,10 @@ seeded = settings(derandomize=True, deadline=None, max_examples=60)
 
 def create_policy(sample_size):
     return SimpleNamespace(
-        sample_size=sample_size, admitted_sample_count=None, admitted_update_norm=None
+        sample_size=sample_size,
+        admitted_sample_count=None,
+        admitted_update_norm=None,
+        min_changed_sites=3,
     )
 
 

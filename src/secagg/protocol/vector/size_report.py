@@ -18,7 +18,7 @@ from secagg.protocol.membership import Policy
 from secagg.protocol.sharing.field import Elements
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.outliers import Limits, Size, get_admitted_size, measure_sizes
-from secagg.protocol.vector.update import Update
+from secagg.protocol.vector.update import MAX_SAMPLE_COUNT, Update
 from secagg.protocol.wire import Document
 
 _COUNTER_BITS_PER_ELEMENT = 30
@@ -110,15 +110,20 @@ def summarize_sizes(
         rank = _get_typical_rank(site_count, policy.sample_size - (reporter_count - site_count))
         return bins.limit_ratio * bins.edges[_find_bin(histogram, rank)]
 
-    # An idle site may state a count of 1, or that of its old records. Neither excludes the others.
-    count_histograms = filter(None, (histograms[Size.SAMPLE_COUNT], active_counts))
-    limits = {Size.SAMPLE_COUNT: max(derive_limit(Size.SAMPLE_COUNT, h) for h in count_histograms)}
+    active_count = reporter_count - idle_count
+    count_limit = derive_limit(Size.SAMPLE_COUNT, histograms[Size.SAMPLE_COUNT])
+    # Every site can read the limits, so none may follow from fewer sites than a version does.
+    if active_count >= policy.min_changed_sites:
+        # An idle site may state a count of 1, or that of its old records. Neither excludes others.
+        count_limit = max(count_limit, derive_limit(Size.SAMPLE_COUNT, active_counts))
+    is_count_unknown = 0 < active_count < policy.min_changed_sites and idle_count > 0
+    limits = {Size.SAMPLE_COUNT: float(MAX_SAMPLE_COUNT) if is_count_unknown else count_limit}
     for size in list(_BINS_BY_SIZE)[1:]:
         histogram = histograms[size]
-        if reporter_count - idle_count >= _MIN_ACTIVE_COUNT:
-            histogram = _omit_zeros(histogram, idle_count)
+        if active_count >= max(_MIN_ACTIVE_COUNT, policy.min_changed_sites):
+            histogram = _omit_smallest(histogram, idle_count)
         # A size that most sites lack has no scale of its own. Counters grow with the records.
-        limits[size] = derive_limit(size, histogram) or limits[Size.SAMPLE_COUNT]
+        limits[size] = derive_limit(size, histogram) or count_limit
     limits[Size.SMALLEST_RMS_CHANGE] = max(limits[Size.SMALLEST_RMS_CHANGE], _MIN_RMS_CHANGE_LIMIT)
     limits = {size: max(limit, get_admitted_size(size, policy)) for size, limit in limits.items()}
     if min_limits is not None:
@@ -194,12 +199,14 @@ def _count_sites(histogram: Histogram) -> int:
     return sum(count for _, count in histogram)
 
 
-def _omit_zeros(histogram: Histogram, max_count: int) -> Histogram:
-    """Omit up to `max_count` of the sites whose norm is 0."""
-    (index, count), others = histogram[0], histogram[1:]
-    if index != 0:
-        return histogram
-    return ((0, count - max_count), *others) if count > max_count else others
+def _omit_smallest(histogram: Histogram, omitted_count: int) -> Histogram:
+    """An idle site's floating-point norms are 0, and its counters advance least."""
+    totals = itertools.accumulate(count for _, count in histogram)
+    return tuple(
+        (index, min(count, total - omitted_count))
+        for (index, count), total in zip(histogram, totals, strict=True)
+        if total > omitted_count
+    )
 
 
 def _get_typical_rank(reporter_count: int, sample_size: int) -> int:
