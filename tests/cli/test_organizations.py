@@ -56,9 +56,13 @@ def test_revocation_withdraws_invitations(federation, enrolled_ids):
     command = ("authority", "revoke", federation.path, "d", "--organization", "acme", "--offline")
     output = run_command(*command).stdout
 
+    roster_path = federation.path / "roster.csv"
+    roster_path.write_text("site_id,organization\nacme-2,Acme\nd,D\n")
     assert "Revoked d, acme-1, acme-2." in output
     for site_id in ("acme-2", "d"):
-        assert "neither invited nor" in read_error_output(*build_approval(federation, site_id))
+        approval = build_approval(federation, site_id)
+        for options in ((), ("--organization", "Newcomer"), ("--roster", roster_path)):
+            assert f"invitation of {site_id} is revoked" in read_error_output(*approval, *options)
 
 
 def test_invitation_that_outlived_its_organization_needs_the_option(federation):
@@ -68,6 +72,6 @@ def test_invitation_that_outlived_its_organization_needs_the_option(federation):
     approval = build_approval(federation, "acme-2")
 
     assert "all of whose sites are revoked" in " ".join(read_error_output(*approval).split())
-    run_command(*approval, "--organization", "Acme")
+    run_command(*approval, "--replace-key")
 
     assert list_sites(federation)["acme-2"] == ("enrolled", "Acme")

@@ -191,10 +191,16 @@ def revoke_sites(
     """A site that has not enrolled yet loses its invitation."""
     entries, invited_sites = list(state.roster.sites), dict(state.invited_sites)
     for site_id in site_ids:
-        if invited_sites.pop(site_id, None) is None or site_id in state.roster.index_by_site_id:
+        was_invited = invited_sites.pop(site_id, None) or site_id in state.withdrawn_sites
+        if not was_invited or site_id in state.roster.index_by_site_id:
             index = get_site_index(state.roster, site_id)
             entries[index] = replace(entries[index], is_revoked=True)
-    state = replace(state, invited_sites=invited_sites)
+    withdrawn_ids = (
+        state.invited_sites.keys() - invited_sites.keys() - state.roster.index_by_site_id.keys()
+    )
+    state = replace(
+        state, invited_sites=invited_sites, withdrawn_sites=state.withdrawn_sites | withdrawn_ids
+    )
     decision = _sign_membership(authority, state, entries, policy_changes, allow_stall=allow_stall)
     if not _find_exposing_sample_size(state, decision.state):
         return decision
@@ -347,16 +353,22 @@ def _create_key_conflict_error(name: str) -> ConfigurationError:
     )
 
 
-def _refuse_revoked_organizations(state: AuthorityState, site_ids: Iterable[str]) -> None:
+def _refuse_revoked_invitations(state: AuthorityState, site_ids: Iterable[str]) -> None:
     """A record of 0.4.0, or one from a backup, can keep a revoked organization's invitations."""
     revoked_names = {entry.organization for entry in state.roster.sites}
     revoked_names.difference_update(_list_organizations(state.roster.sites))
     for site_id in sorted(set(site_ids) - state.roster.index_by_site_id.keys()):
-        if (name := state.invited_sites.get(site_id)) in revoked_names:
-            raise ConfigurationError(
-                f"{site_id} is invited for organization={name!r}, all of whose sites are revoked; "
-                "leave out its request, or admit it with --organization"
+        if site_id in state.withdrawn_sites:
+            cause = f"the invitation of {site_id} is revoked"
+        elif (name := state.invited_sites.get(site_id)) in revoked_names:
+            cause = (
+                f"{site_id} is invited for organization={name!r}, all of whose sites are revoked"
             )
+        else:
+            continue
+        raise ConfigurationError(
+            f"{cause}; leave out its request, or admit it again with --replace-key"
+        )
 
 
 def list_organization_rows(
@@ -395,7 +407,8 @@ def _enroll_sites(
     replace_key: bool,
 ) -> list[RosterEntry]:
     entries = list(state.roster.sites)
-    _refuse_revoked_organizations(state, site_keys.keys() - {row.site_id for row in rows})
+    if not replace_key:
+        _refuse_revoked_invitations(state, site_keys)
     organization_by_site_id = _get_organizations(state)
     for row in normalize_rows(rows, organization_by_site_id.values()):
         organization_by_site_id[row.site_id] = row.organization

@@ -94,6 +94,8 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     """The policy keys that were set. The others are derived again after each roster change."""
     invited_sites: dict[str, str]
     """The organization of each site ID that `init` listed for later enrollment."""
+    withdrawn_sites: frozenset[str] = frozenset()
+    """The IDs of the sites that were revoked before they had enrolled."""
     nodes: dict[str, NodeRecord]
     operators: dict[str, bytes] = {}  # noqa: RUF012 - msgspec copies the default
     """The newest certificate of each unrevoked operator, as PEM."""

@@ -266,11 +266,12 @@ async def commit_job_decision(
 async def list_ended_jobs(client: ClusterClient, recorded_jobs: Iterable[str]) -> list[str]:
     """Return those that are archived, or that the cluster lacks."""
     job_names = (await client.get_status()).job_names
-    return [
-        job
-        for job in recorded_jobs
-        if job not in job_names or (await client.select_job(job).get_status()).is_archived
-    ]
+    ended_jobs = []
+    for job in recorded_jobs:
+        with contextlib.suppress(SecaggError):  # One job's fault must not delay a revocation.
+            if job not in job_names or (await client.select_job(job).get_status()).is_archived:
+                ended_jobs.append(job)
+    return ended_jobs
 
 
 async def merge_reported_incarnations(
