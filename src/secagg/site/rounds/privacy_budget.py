@@ -14,6 +14,9 @@ from secagg.protocol.privacy.spending import get_upload_rho, is_budget_spent
 from secagg.protocol.wire import Document, decode, encode
 from secagg.storage.files import CorruptFileError, read_state_file, write_state_file
 
+_FORMAT_VERSION = 4
+"""Release 0.4.0 reads it, so a site that returns to that release keeps its count."""
+
 
 class BudgetSpentError(SecaggError):
     def __init__(self, policy: Policy, upload_count: int) -> None:
@@ -65,7 +68,7 @@ class PrivacyBudget:
                 self.require_budget(policy)
                 rho, count = self.spending.rho, self.spending.upload_count
                 spending = Spending(rho + get_upload_rho(policy), count + 1)
-                write_state_file(self._path, encode(spending))
+                write_state_file(self._path, encode(spending, _FORMAT_VERSION))
                 self.spending = spending
             finally:
                 fcntl.flock(lock_file, fcntl.LOCK_UN)  # A forked process shares the lock.
