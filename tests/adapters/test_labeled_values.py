@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import save
 
+from secagg.adapters.flower_values import convert_trained_list
 from secagg.protocol.evaluation import Ratio, encode_metrics
 from secagg.protocol.task_values import InvalidValuesError, decode_sums, encode_values
 from secagg.protocol.vector.model import Model
@@ -63,4 +64,6 @@ def test_trainer_may_return_no_labeled_tensor():
 
     with pytest.raises(InvalidResultError, match="'weight' has labels"):
         convert_tensor(tensor, COUNTS)
+    with pytest.raises(InvalidResultError, match="'weight' has labels"):
+        convert_trained_list([COUNTS], {"weight": np.zeros(2)})
     assert convert_tensor(tensor, pd.Series([1.0, 2.0])).tolist() == [1, 2]

@@ -113,7 +113,8 @@ def test_arbitrary_text_gives_safe_rows_or_configuration_error(text):
 
 
 @pytest.mark.parametrize(
-    "line", ["c,#N/A", "c,#REF!", "c,#NAME?", "c,#DIV/0!", "c,〃", "c,-", "Total,2"]
+    "line",
+    ["c,#N/A", "c,#NV", "c,#¡REF!", "c,#REF!", "c,#NAME?", "c,#DIV/0!", "c,〃", "c,-", "Total,2"],
 )
 def test_placeholder_is_refused_with_its_row(tmp_path, line):
     (path := tmp_path / "roster.csv").write_text(f"{HEADER}a,#1 Foods\ntotal-1,7\n{line}\n")

@@ -18,7 +18,7 @@ from secagg.errors import ConfigurationError
 from secagg.logs import warn_once
 from secagg.protocol.evaluation import Ratio
 from secagg.protocol.task_values import convert_to_array
-from secagg.site.training import InvalidResultError, TrainContext
+from secagg.site.training import InvalidResultError, TrainContext, refuse_labels
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +59,8 @@ def convert_to_arrays(model: Mapping[str, NDArray[Any]]) -> Arrays:
 def convert_trained_list(trained: Sequence[NDArray[Any]], base: Arrays) -> dict[str, NDArray[Any]]:
     if len(trained) != len(base):
         raise InvalidResultError(f"fit returned {len(trained)} arrays, expected {len(base)}")
+    for key, array in zip(base, trained, strict=True):
+        refuse_labels(key, array)
     return convert_to_model(dict(zip(base, trained, strict=True)))
 
 

@@ -163,12 +163,16 @@ def _select_numeric_metrics(metrics: object) -> dict[str, float]:
     return numeric_metrics
 
 
-def convert_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
+def refuse_labels(name: str, trained: object) -> None:
     if has_labels(trained):
         raise InvalidResultError(
-            f"tensor {tensor.name!r} has labels, but is averaged by position; return its values in "
+            f"tensor {name!r} has labels, but is averaged by position; return its values in "
             "the model's order, as with `series.reindex(LABELS).to_numpy()`"
         )
+
+
+def convert_tensor(tensor: Tensor, trained: Any) -> NDArray[Any]:
+    refuse_labels(tensor.name, trained)
     try:
         # PyTorch exports no bfloat16 to NumPy, and float32 holds each such value exactly.
         is_bfloat16 = str(getattr(trained, "dtype", None)) == "torch.bfloat16"

@@ -104,16 +104,16 @@ async def _load_average(client: ClusterClient, version: int | str | None) -> Arr
 
 def _convert_config(config: Mapping[str, ConfigValue] | None) -> TrainerConfig:
     """Apply the rules of the command line, which also turn a NumPy number into a plain one."""
+    converted = {}
     for key, value in (config or {}).items():
-        if not isinstance(value, str | int | float | np.bool_ | np.integer | np.floating):
+        is_number = isinstance(value, np.generic) and value.dtype.kind in "biuf"
+        if not (is_number or isinstance(value, str | int | float)):
             raise ConfigurationError(
                 f"config[{key!r}] has type {type(value).__name__}, expected a Boolean, an integer, "
                 "a float or a string; encode any other value, as with json.dumps"
             )
-    return {
-        key: parse_config_value(key, json.dumps(value) if isinstance(value, str) else str(value))
-        for key, value in (config or {}).items()
-    }
+        converted[key] = parse_config_value(key, str(value) if is_number else json.dumps(value))
+    return converted
 
 
 class Client:

@@ -11,7 +11,7 @@ from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.coordinator.worker.admission import Admission, get_connection
 from secagg.coordinator.worker.sessions import Session, SessionHub
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
-from secagg.protocol.jobs import DEFAULT_JOB, MAX_JOB_COUNT, validate_job_name
+from secagg.protocol.jobs import DEFAULT_JOB, MAX_TOTAL_JOB_COUNT, validate_job_name
 from secagg.protocol.messages import (
     MAX_SITE_MESSAGE_BYTES,
     NODE_BEHIND_CLOSE_CODE,
@@ -49,8 +49,8 @@ def _parse_process(request: web.Request) -> SiteProcess:
 
 def _parse_jobs(request: web.Request) -> list[str]:
     jobs = list(dict.fromkeys(map(validate_job_name, request.query.getall("job", [DEFAULT_JOB]))))
-    if len(jobs) > MAX_JOB_COUNT:
-        raise ProtocolError(f"job_count={len(jobs)}, expected at most {MAX_JOB_COUNT}")
+    if len(jobs) > MAX_TOTAL_JOB_COUNT:
+        raise ProtocolError(f"job_count={len(jobs)}, expected at most {MAX_TOTAL_JOB_COUNT}")
     return jobs
 
 
