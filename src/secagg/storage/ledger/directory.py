@@ -129,6 +129,8 @@ class LedgerDirectory:
 
         With `copies_only_records`, an entry without records gets no second copy.
         """
+        with _ignore_damage():  # An empty ledger has a directory too.
+            files.create_directory(self.path)
         for entry in entries:
             has_one_copy = copies_only_records and not entry.header.has_records
             copy_count = 1 if has_one_copy else self._copy_count
