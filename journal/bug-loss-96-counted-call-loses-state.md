@@ -9,3 +9,5 @@
 - **Test:** `tests/site/test_call_outcomes.py`: `test_last_verdict_decides`; `tests/site/test_reports.py`:
   `test_state_is_committed_before_each_upload_and_retained_with_a_sent_update`.
 - **Cost:** The commit precedes the upload: a few fsyncs for a trainer that saves.
+- **The case:** The original script passed with the fix, but lost its trigger when idle sites stopped counting toward the
+  medians. In an adapted copy, two sites that train on one record lower the median instead. It fails on 0.4.0, and passes now.
