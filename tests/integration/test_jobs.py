@@ -214,7 +214,7 @@ def test_blocked_trainer_and_revoked_site_concern_the_right_jobs(create_deployme
     assert "already exists" in create_job(deployment, expected_exit_code=1).stderr
     assert "expected one of default, second" in read_error_output("pause", path, "--job", "third")
 
-    result = run_command("authority", "revoke", path, deployment.site_ids.pop())
+    result = run_command("authority", "revoke", path, deployment.site_ids.pop(), "--allow-stall")
     assert "Job second: Training waits" in result.stdout + result.stderr
     assert "job second is stalled, because sample_size=5" in " ".join(
         item["cause"] for item in read_json_output("status", path)["problems"]
@@ -294,7 +294,7 @@ def test_restored_authority_signs_no_policy_from_its_old_roster(create_deploymen
     path = deployment.path
     create_job(deployment)
     copy_directory(path / "authority", tmp_path / "authority")
-    run_command("authority", "revoke", path, deployment.site_ids[-1])
+    run_command("authority", "revoke", path, deployment.site_ids[-1], "--allow-stall")
     copy_directory(tmp_path / "authority", path / "authority")
     command = ("settings", "set", path, "--job", JOB, "sample_size=4")
 

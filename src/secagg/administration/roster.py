@@ -18,7 +18,7 @@ DELIMITERS = ",;\t|"
 
 _COLUMN_BY_HEADER = {"siteid": 0, "organization": 1, "organisation": 1}
 
-_CELL_ERROR_PATTERN = re.compile(r"#[^\s\da-z][^\sa-z]*|Err:[0-9]{3}")
+_CELL_ERROR_PATTERN = re.compile(r"#[^\s\da-z][^\sa-z]*|N/A|Err:[0-9]{3}")
 """Each language has its own words, such as #N/A, #NV and #¡REF!."""
 
 
