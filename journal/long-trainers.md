@@ -85,6 +85,8 @@ The sites that the last two rows lose cannot train and upload on their own links
 
 ## When to plan early
 
+[early-plan-as-last-resort.md](early-plan-as-last-resort.md) has replaced these rules.
+
 An early plan costs 2 to 6 bits, or 20 to 60 s at 2 Mbps, and an attempt if it does not fit. The main job must not use it. `report_timing.py` has the rules.
 
 | Rule | Why |

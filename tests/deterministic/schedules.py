@@ -3,9 +3,11 @@
 import asyncio
 import functools
 import random
+from unittest import mock
 
 from secagg.errors import SecaggError
 from secagg.protocol.operations import AbortReason, Exclusion
+from secagg.protocol.rounds.early_plan_timing import EarlyPlanTiming
 from tests.deterministic import faults
 from tests.deterministic.checker import parse_indexes, require
 from tests.deterministic.federation import Layout
@@ -172,10 +174,12 @@ def run_mixed_faults(world):
     _run_transient_faults(world, NODE_FAULTS, is_minority_only=False)
 
 
+@mock.patch.object(EarlyPlanTiming, "is_plan_due", lambda timing: True)
 def run_early_plan(world, run_faults=run_minority_faults, late_scale=1.0):
     """A slow uplink beside a long trainer, so that the faults hit uploads under an early plan.
 
-    Half of the schedules have an outlier. `late_scale` changes all updates after the first round.
+    The plan is forced, so that the window leaves time for the faults. Half of the schedules have an
+    outlier. `late_scale` changes all updates after the first round.
     """
     generator, workload, checker = world.generator, world.workload, world.checker
     slow_site, long_trainer, outlier = generator.sample(range(len(world.sites)), 3)

@@ -13,7 +13,7 @@ import pytest
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.messages import Status
 from secagg.protocol.operations import AbortReason
-from secagg.protocol.rounds.report_timing import ReportTiming
+from secagg.protocol.rounds.early_plan_timing import EarlyPlanTiming
 from secagg.protocol.wire import decode
 from tests.deterministic.checker import parse_bitmap
 from tests.deterministic.federation import Layout
@@ -147,7 +147,7 @@ def test_trainers_deadline_follows_its_own_link_once_a_forecast_exists():
 def test_early_plan_never_takes_the_time_of_a_link_that_barely_fits(
     monkeypatch, upload_seconds, is_early
 ):
-    monkeypatch.setattr(ReportTiming, "is_early_plan_faster", lambda *_: True)
+    monkeypatch.setattr(EarlyPlanTiming, "is_plan_due", lambda *_: True)
     with open_mixed_world({SLOW_SITE: 4, LONG_TRAINER: 5}) as world:
         narrow_size = 20 * LAYOUT.parameter_count / 8
         world.sites[SLOW_SITE].uplink.bytes_per_second = narrow_size / upload_seconds
@@ -156,7 +156,7 @@ def test_early_plan_never_takes_the_time_of_a_link_that_barely_fits(
     assert list_outcomes(world) == [(None, False), (None, is_early)]
 
 
-def test_wait_for_a_slow_site_that_never_reports_delays_no_other_upload_twice():
+def test_wait_for_a_slow_site_that_never_reports_needs_no_early_plan():
     with open_mixed_world(
         {SLOW_SITE: 10**4}, site_count=6, sample_size=6, min_survivors=4
     ) as world:
@@ -164,9 +164,64 @@ def test_wait_for_a_slow_site_that_never_reports_delays_no_other_upload_twice():
         world.sites[1].uplink.bytes_per_second = 3 * SLOW_RATE
         world.wait_for_version(2, 300)
 
-    record = world.checker.attempts[-1]
-    assert record.has_early_plan
-    assert record.phase_seconds["upload"] < 1
+    assert list_outcomes(world) == [(None, False)] * 2
+    assert world.checker.survivor_sets == [set(range(1, 6))] * 2
+
+
+@pytest.mark.parametrize("training_seconds", [1, 15, 24])
+def test_plan_is_measured_while_it_counts_every_site(training_seconds):
+    """One site has a slow downlink too. The updates grow 1,000-fold in every round."""
+    with open_mixed_world({LONG_TRAINER: training_seconds}) as world:
+        world.checker.allowed_abort_reasons = set()
+        world.sites[1].downlink.bytes_per_second = SLOW_RATE
+        world.workload.scales_by_version = {0: 1e-3, 1: 1e-3, 2: 1.0, 3: 1e3}
+        world.wait_for_version(4, 400)
+
+    assert list_outcomes(world) == [(None, False)] * 4
+
+
+def test_hung_trainer_on_fast_links_costs_no_attempt_when_the_updates_jump():
+    training_seconds = {}
+    with open_mixed_world(training_seconds) as world:
+        world.checker.faulty_sites, world.checker.allowed_abort_reasons = {LONG_TRAINER}, set()
+        world.sites[SLOW_SITE].uplink.bytes_per_second = world.sites[1].uplink.bytes_per_second
+        world.workload.scales_by_version = {2: 1e-6}
+        world.wait_for_version(2, 200)
+        training_seconds[LONG_TRAINER] = 10**4
+        world.wait_for_version(3, 60)
+
+    assert list_outcomes(world) == [(None, False)] * 3
+
+
+@pytest.mark.parametrize("training_seconds", [29, 31])
+def test_upload_that_a_trainer_delays_a_little_gets_the_extension_instead_of_a_deferral(
+    training_seconds,
+):
+    with open_mixed_world({LONG_TRAINER: training_seconds}) as world:
+        world.checker.allowed_abort_reasons = set()
+        world.wait_for_version(1, 200)
+
+    assert world.checker.survivor_sets == [set(range(5))]
+
+
+@pytest.mark.parametrize("scale", [50, 0.05])
+def test_site_that_leaves_after_its_early_upload_is_counted_despite_a_jump(scale):
+    with open_mixed_world({LONG_TRAINER: LONG_SECONDS}) as world:
+        world.sites[SLOW_SITE].uplink.bytes_per_second = 2 * SLOW_RATE
+        world.workload.scales_by_version = {1: scale}
+        world.wait_for_version(1, 200)
+
+        def has_uploaded():
+            attempt = world.checker.state.attempt
+            checkpoints = attempt.run.checkpoints if attempt else ()
+            return any(1 in parse_bitmap(item.members) for item in checkpoints)
+
+        assert world.run_for(60, has_uploaded)
+        world.sites[1].lose_power()
+        world.wait_for_version(2, 60)
+
+    assert list_outcomes(world)[-1] == (None, True)
+    assert world.checker.survivor_sets[1] == set(range(5))
 
 
 def test_changed_scale_costs_two_attempts_and_no_site():

@@ -6,6 +6,7 @@ each version is the weighted mean of its survivors.
 
 import itertools
 import random
+from unittest import mock
 
 import numpy as np
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from secagg.protocol.operations import AbortReason
 from secagg.protocol.participant import Participant
 from secagg.protocol.privacy.account import SpendingAccount
 from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.early_plan_timing import EarlyPlanTiming
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.presence import Departure
@@ -61,6 +63,8 @@ class MemoryCluster:
     def __init__(self, membership, *, seed=0, **settings):
         self.train = create_result
         self.training_seconds = {}
+        self.forces_early_plan = False
+        """These sites have no links, so no wait would otherwise make an early plan necessary."""
         self.hung_from = {}
         """The phase of each attempt from which a connected site no longer answers."""
         self.vanishes_at = {}
@@ -117,13 +121,19 @@ class MemoryCluster:
         assert self.now < 10**4, self.leader.scheduler.waiting_reason
         if self.view.run is not None:
             self.deliver_requests()
-        step = self.leader.plan_step(self.now)
+        step = self._plan_step()
         if isinstance(step, UnmaskJob):
             step = self._unmask(step)
         if step is None:
             self.now += STEP_SECONDS
         else:
             self.commit(step)
+
+    def _plan_step(self):
+        if not self.forces_early_plan:
+            return self.leader.plan_step(self.now)
+        with mock.patch.object(EarlyPlanTiming, "is_plan_due", lambda _: True):
+            return self.leader.plan_step(self.now)
 
     def commit(self, proposal):
         previous, key = self.view, self._membership.authority_key
@@ -184,7 +194,9 @@ class MemoryCluster:
                     assert accept_answer(run, position, answer)
                     self.leader.receive_message(index, answer)
                 elif isinstance(request, UploadRequest) and position not in self._uploads:
-                    upload = read_upload(self._sites[index].participant.create_upload())
+                    if (participant := self._sites[index].participant).is_upload_withheld:
+                        continue
+                    upload = read_upload(participant.create_upload())
                     uploads[position] = self._uploads[position] = upload
         if uploads:
             checkpoint = create_checkpoint(run, self._blobs, uploads, f"node-{min(uploads)}")

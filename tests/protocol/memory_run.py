@@ -111,6 +111,8 @@ class MemorySite:
                 return self.report
             case LimitsRequest():
                 return participant.answer_limits(request)
+            case UploadRequest() if participant.is_upload_withheld:
+                return None
             case UploadRequest():
                 return participant.accept_upload_request(request)
         member = participant.get_member()

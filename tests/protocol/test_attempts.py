@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from secagg.protocol.messages import (
+    Report,
     RevealAnswer,
     SharesAnswer,
     SumAnswer,
@@ -425,12 +426,17 @@ class TestFloorMargin:
         assert attempt_counts == [2, 2] + [1] * 10
 
     @pytest.mark.parametrize(
-        ("miss_count", "hangs", "healthy_round_count", "keeps_extra_bits"),
-        [(1, False, 0, False), (2, False, 0, True), (2, False, 32, False), (2, True, 1, False)],
-        ids=["single", "repeated", "expired", "late_upload"],
+        ("miss_count", "unsent_fraction", "healthy_round_count", "keeps_extra_bits"),
+        [
+            pytest.param(1, 0, 0, False, id="single"),
+            pytest.param(2, 0, 0, True, id="repeated"),
+            pytest.param(2, 0, 32, False, id="expired"),
+            pytest.param(2, 0.1, 1, False, id="upload_late_by_the_extra_bits"),
+            pytest.param(2, 0.9, 1, True, id="upload_late_at_every_width"),
+        ],
     )
-    def test_extra_bits_outlast_only_repeated_misses_while_every_upload_is_in_time(
-        self, miss_count, hangs, healthy_round_count, keeps_extra_bits
+    def test_extra_bits_outlast_only_repeated_misses_while_they_make_no_upload_late(
+        self, miss_count, unsent_fraction, healthy_round_count, keeps_extra_bits
     ):
         cluster = create_cluster(10, 7, value_count=40_000)
         self.set_dominant_dropout(cluster, False)
@@ -439,7 +445,16 @@ class TestFloorMargin:
         for _ in range(miss_count):
             cluster.run_round()
         self.set_dominant_dropout(cluster, False)
-        cluster.hung_from = {0: Phase.UPLOAD} if hangs else {}
+
+        def stall_upload(phase):
+            if phase is Phase.UPLOAD and cluster.hung_from:
+                run = cluster.view.run
+                bytes_left = int(unsent_fraction * run.upload_sizes[0])
+                report = Report(run=run.state.digest, upload_bytes_left=bytes_left)
+                cluster.leader.receive_message(0, report)
+
+        cluster.on_phase = stall_upload
+        cluster.hung_from = {0: Phase.UPLOAD} if unsent_fraction else {}
         for _ in range(healthy_round_count):
             cluster.run_round()
         cluster.hung_from = {}

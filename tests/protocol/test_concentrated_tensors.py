@@ -5,6 +5,7 @@ import random
 import numpy as np
 import pytest
 
+from secagg.protocol.messages import Report
 from secagg.protocol.rounds.floor_margin import list_concentrated_tensors
 from secagg.protocol.rounds.state import Phase
 from secagg.site.training import TrainResult
@@ -60,19 +61,36 @@ def test_only_the_heads_keep_their_extra_bits_and_no_further_attempt_is_lost():
     assert 3 * HEAD_COUNT < extra_bits <= 8 * HEAD_COUNT + 2
 
 
-def test_single_miss_marks_no_tensor():
+def test_first_miss_marks_only_its_tensor():
     cluster = create_head_cluster()
 
-    assert [len(records) for records in run_rounds(cluster, [0, 7])] == [2, 1]
-    assert list_concentrated_tensors(cluster.view.state) == []
+    assert [len(records) for records in run_rounds(cluster, [0, 7, 0])] == [2, 1, 1]
+    assert list_concentrated_tensors(cluster.view.state) == [1]
 
 
-def test_late_upload_removes_the_extra_bits():
+@pytest.mark.parametrize(("unsent_bits", "expected_tensors"), [(4, []), (40, [1])])
+def test_late_upload_removes_the_extra_bits_only_if_they_are_its_cause(
+    unsent_bits, expected_tensors
+):
     cluster = create_head_cluster()
-    run_rounds(cluster, [0, 1])
-    assert list_concentrated_tensors(cluster.view.state) == [2]
-    cluster.vanishes_at, cluster.hung_from = {}, {7: Phase.UPLOAD}
+    run_rounds(cluster, [0])
+    assert list_concentrated_tensors(cluster.view.state) == [1]
+
+    def stall_upload(phase):
+        if phase is Phase.UPLOAD:
+            bytes_left = unsent_bits * VALUE_COUNT // 8
+            report = Report(run=cluster.view.run.state.digest, upload_bytes_left=bytes_left)
+            cluster.leader.receive_message(7, report)
+
+    cluster.vanishes_at, cluster.hung_from, cluster.on_phase = {}, {7: Phase.UPLOAD}, stall_upload
 
     cluster.run_round()
 
-    assert list_concentrated_tensors(cluster.view.state) == []
+    assert list_concentrated_tensors(cluster.view.state) == expected_tensors
+
+
+def test_straggler_that_trains_a_head_alone_costs_one_attempt():
+    cluster = create_head_cluster()
+    cluster.hung_from = {0: Phase.UPLOAD}
+
+    assert [len(cluster.run_round()) for _ in range(8)] == [2] + [1] * 7

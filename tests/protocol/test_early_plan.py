@@ -2,6 +2,7 @@
 
 import random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -13,7 +14,9 @@ from secagg.protocol.rounds.transitions import (
     Proposal,
     commit_checkpoint,
 )
+from secagg.protocol.vector.outliers import Size
 from secagg.protocol.wire import list_positions, pack_positions
+from secagg.site.training import TrainResult
 from tests.protocol.membership_fixtures import seed_urandom
 from tests.protocol.memory_cluster import get_exclusions
 from tests.protocol.test_attempts import create_cluster, list_reasons, scale_changes
@@ -37,7 +40,7 @@ def create_early_cluster(sample_size=6, min_survivors=4, seed=0):
     """The first round has left a forecast. The model is too small for a link to matter."""
     cluster = create_cluster(sample_size, min_survivors, seed)
     cluster.run_round()
-    change_state(cluster, prefers_early_plan=True)
+    cluster.forces_early_plan = True
     cluster.training_seconds = {LONG_TRAINER: 500}
     return cluster
 
@@ -70,19 +73,20 @@ def test_early_plan_needs_no_admissible_set_of_early_reporters():
     assert [record.survivor_count for record in cluster.run_round()] == [6]
 
 
-def test_trainer_beyond_the_report_deadline_is_counted_without_a_preference():
+def test_trainer_beyond_the_report_deadline_is_counted_under_a_measured_plan():
     cluster = create_early_cluster()
-    change_state(cluster, prefers_early_plan=False)
+    cluster.forces_early_plan = False
     cluster.training_seconds = {LONG_TRAINER: 568}
 
     [record] = cluster.run_round()
 
-    assert (record.has_early_plan, record.survivor_count) == (True, 6)
+    assert (record.has_early_plan, record.survivor_count) == (False, 6)
 
 
 def test_plan_is_measured_if_waiting_delays_no_upload():
     cluster = create_early_cluster()
     assert cluster.run_attempt().has_early_plan
+    cluster.forces_early_plan = False
 
     record = cluster.run_attempt()
 
@@ -130,7 +134,7 @@ def test_early_and_late_outliers_cost_no_attempt(outlier, kind):
     ("factors", "expected_cause", "expected_outliers"),
     [
         pytest.param({LONG_TRAINER: 500}, "grown beyond its range", [], id="late_site_grows"),
-        pytest.param(dict.fromkeys(range(6), 1e5), "other outliers", [], id="common_jump"),
+        pytest.param(dict.fromkeys(range(6), 1e5), "grown beyond its range", [], id="common_jump"),
         pytest.param(dict.fromkeys(range(1, 6), 1e-5), "other outliers", [0], id="median_falls"),
     ],
 )
@@ -149,13 +153,87 @@ def test_mismatch_opens_no_trailer_and_the_retry_measures_its_plan(
     assert get_exclusions(second) == dict.fromkeys(expected_outliers, Exclusion.OUTLIER)
 
 
+@pytest.mark.parametrize("factor", [100, 1 / 30])
+def test_plan_that_delays_no_upload_has_margins_for_a_jump(factor):
+    cluster = create_cluster(6, 4)
+    cluster.train = scale_changes(dict.fromkeys(range(6), -1))
+    for _ in range(12):
+        cluster.run_round()
+    cluster.training_seconds, cluster.forces_early_plan = {LONG_TRAINER: 500}, True
+    cluster.train = scale_changes(dict.fromkeys(range(6), -factor))
+    run_until(cluster, lambda run: run.committed[0])
+    cluster.disconnect_site(0)
+
+    [record] = cluster.run_round()
+
+    assert (record.has_early_plan, record.survivor_count) == (True, 6)
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS-92: an upload of fixed width serves a bounded range")
+def test_site_that_leaves_after_its_early_upload_is_counted_despite_any_jump():
+    cluster = create_early_cluster()
+    cluster.train = scale_changes(dict.fromkeys(range(6), 1000))
+    run_until(cluster, lambda run: run.committed[0])
+    cluster.disconnect_site(0)
+
+    assert cluster.run_round()[-1].survivor_count == 6
+
+
+@pytest.mark.parametrize("is_forced", [False, True], ids=["measured", "early"])
+def test_hung_trainer_with_most_of_the_weighted_update_costs_no_attempt(is_forced):
+    cluster = create_cluster(8, 6, value_count=40_000)
+
+    def train(index, version, base_values):
+        changes = np.linspace(0, 10 if index == 0 else 1, len(base_values), dtype=np.float32)
+        return TrainResult({"weight": base_values - changes}, 10**6 if index == 0 else 5000)
+
+    cluster.train = train
+    cluster.run_round()
+    cluster.training_seconds, cluster.forces_early_plan = {0: 10**4}, is_forced
+
+    [record] = cluster.run_round()
+
+    assert (record.has_early_plan, record.survivor_count) == (is_forced, 7)
+
+
+def test_site_beyond_only_the_previous_limits_uploads_after_the_size_sum():
+    """The typical norm is in the bin up to 4, and then in that up to 64."""
+    cluster, norms = create_cluster(6, 4), [3] * 6
+
+    def train(index, version, base_values):
+        model = {"weight": base_values - np.float32(norms[index] / len(base_values) ** 0.5)}
+        return TrainResult(model, 10**4 if index else 1)
+
+    cluster.train = train
+    for _ in range(12):
+        cluster.run_round()
+    assert cluster.view.state.forecast.sizes.limits[Size.FLOAT_NORM] == 10_000
+    norms = [11_000, *[20] * 5]
+    cluster.training_seconds, cluster.forces_early_plan = {LONG_TRAINER: 500}, True
+    run = run_until(cluster, lambda run: run.state.phase is Phase.SIZE_CONFIRM)
+    assert list_positions(~run.committed) == [0, LONG_TRAINER]
+
+    [record] = cluster.run_round()
+
+    assert (record.has_early_plan, record.survivor_count) == (True, 6)
+
+
+def test_no_site_withdraws_from_a_common_jump():
+    cluster, answers = create_early_cluster(), []
+    cluster.train = scale_changes(dict.fromkeys(range(6), 1e5))
+    cluster.alter_answer = lambda _, answer: answers.append(answer) or answer
+
+    assert cluster.run_round()[-1].survivor_count == 6
+    assert not [item for item in answers if isinstance(item, Withdrawal)]
+
+
 def test_forecast_is_not_used_until_it_has_been_right_again():
     cluster = create_cluster(6, 4)
     cluster.training_seconds = {LONG_TRAINER: 500}
     is_early = []
     for factor in (1, 100, 10**4, 10**4, 10**4):
         cluster.train = scale_changes(dict.fromkeys(range(6), factor))
-        change_state(cluster, prefers_early_plan=factor > 100)
+        cluster.forces_early_plan = factor > 100
         [record] = cluster.run_round()
         is_early.append(record.has_early_plan)
 
@@ -166,7 +244,6 @@ def test_updates_that_jump_in_every_round_cost_one_mismatch():
     cluster, reasons = create_early_cluster(), []
     for factor in (30, 30**2, 30**3, 30**4):
         cluster.train = scale_changes(dict.fromkeys(range(6), factor))
-        change_state(cluster, prefers_early_plan=True)
         reasons += list_reasons(cluster.run_round())
 
     assert reasons == [MISMATCH, None, None, None, None]
@@ -251,7 +328,6 @@ def test_random_rounds_count_every_site_within_two_attempts(seed):
         scale *= generator.choice([1, 1, 0.3, 3, 0.01, 100])
         cluster.train = scale_changes({item: scale * generator.uniform(0.2, 5) for item in sites})
         cluster.training_seconds = {item: generator.uniform(0, 100) for item in sites}
-        change_state(cluster, prefers_early_plan=True)
 
         records = cluster.run_round()
 

@@ -8,11 +8,9 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.state import Phase
-from secagg.protocol.rounds.transitions import Proposal
 from secagg.site.training import TrainResult
 from tests.protocol import membership_fixtures
 from tests.protocol.memory_cluster import MemoryCluster
@@ -50,7 +48,7 @@ def create_cluster(dtype, seed):
     with mock.patch.object(membership_fixtures, "create_model", return_value=model):
         membership = membership_fixtures.Membership(SITE_COUNT, MIN_SURVIVORS, min_changed_sites=1)
     cluster = ExtendedPrecisionCluster(membership, seed=seed)
-    cluster.training_seconds = {0: 40}
+    cluster.training_seconds, cluster.forces_early_plan = {0: 40}, True
     return cluster
 
 
@@ -75,7 +73,6 @@ def test_each_round_meets_the_floor_within_two_attempts(dtype, seed):
         cluster = create_cluster(dtype, seed)
         for _ in range(6):
             cluster.train = create_trainer(sign * 2.0**exponent, 2**count_exponent)
-            cluster.commit(Proposal(replace(cluster.view.state, prefers_early_plan=True)))
 
             reasons = [record.abort_reason for record in cluster.run_round()]
 

@@ -9,7 +9,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from secagg.protocol.vector.encoding import UploadFormat
-from secagg.protocol.vector.forecast import create_forecast, find_plan_error
+from secagg.protocol.vector.forecast import (
+    DEFAULT_MARGINS,
+    Margins,
+    create_forecast,
+    find_plan_error,
+)
 from secagg.protocol.vector.outliers import Size, measure_sizes
 from secagg.protocol.vector.planning import plan_encoding
 from secagg.protocol.vector.size_report import find_disputed_size
@@ -39,11 +44,11 @@ def forecast_rounds(*rounds):
     return forecast
 
 
-def create_early_format(forecast, current, narrow_positions=()):
+def create_early_format(forecast, current, narrow_positions=(), margins=DEFAULT_MARGINS):
     encoding = plan_encoding(
         current.base,
         forecast.sizes,
-        forecast.predict_bounds(current.base),
+        forecast.predict_bounds(current.base, margins),
         current.policy,
         site_count=SITE_COUNT,
         narrow_positions=narrow_positions,
@@ -79,6 +84,52 @@ def test_early_plan_is_checked_against_the_bound_sum(
     error = find_error(create_early_format(forecast, current, narrow_positions), current)
 
     assert error is None if expected_error is None else expected_error in error
+
+
+@pytest.mark.parametrize(
+    ("previous_options", "options", "margins"),
+    [
+        pytest.param({"head_scale": 0.0}, {}, Margins(covers_new_tensors=True), id="first_change"),
+        pytest.param({}, {"head_sign": 1.0}, Margins(covers_sign_changes=True), id="nonnegative"),
+        pytest.param({}, {"head_scale": 200.0}, Margins(growth_bits=6), id="growth"),
+        pytest.param({}, {"head_scale": 0.008}, Margins(decline_bits=4), id="decline"),
+    ],
+)
+@pytest.mark.parametrize("narrow_positions", [(), NARROW_POSITIONS], ids=["full", "narrow"])
+def test_wider_margins_accept_what_the_default_ones_reject(
+    previous_options, options, margins, narrow_positions
+):
+    forecast, current = forecast_rounds(create_round(**previous_options)), create_round(**options)
+
+    assert find_error(create_early_format(forecast, current, narrow_positions), current)
+    assert not find_error(
+        create_early_format(forecast, current, narrow_positions, margins), current
+    )
+
+
+def create_small_round(name, base_value, change):
+    """The round changes `trunk`, and the small tensor `name` unless `change` is 0."""
+    dtype = np.int64 if name == "counter" else np.float32
+    base = {name: np.full(1, base_value, dtype), "trunk": np.zeros(VALUE_COUNT, np.float32)}
+    model = {name: base[name] + change, "trunk": base["trunk"] - 0.001}
+    return Aggregation(base, [TrainResult(model, 100 + index) for index in range(SITE_COUNT)])
+
+
+@pytest.mark.parametrize(
+    ("name", "previous_values", "values"),
+    [
+        pytest.param("bias", (-0.003, 0.002), (-0.001, 0.002), id="crosses_zero"),
+        pytest.param("bias", (-1.0, 0.0), (-1.0, 1e-5), id="first_change"),
+        pytest.param("bias", (0.0, 0.0), (0.0, 1e-3), id="first_change_is_nonnegative"),
+        pytest.param("counter", (0, 0), (0, 1), id="first_count"),
+        pytest.param("counter", (0, 0), (0, 1000), id="first_large_count"),
+    ],
+)
+def test_default_margins_cover_small_tensors(name, previous_values, values):
+    forecast = forecast_rounds(create_small_round(name, *previous_values))
+    current = create_small_round(name, *values)
+
+    assert find_error(create_early_format(forecast, current), current) is None
 
 
 def test_tensor_that_one_round_left_unchanged_stays_in_the_plan():

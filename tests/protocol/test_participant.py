@@ -147,6 +147,31 @@ def test_site_reports_and_uploads_once_under_one_list_and_encoding(coordinator):
         site.create_upload()
 
 
+@pytest.mark.parametrize("is_waived", [True, False])
+def test_provisional_limits_withhold_the_upload_until_they_are_final(coordinator, is_waived):
+    coordinator.advance_to_phase(Phase.UPLOAD)
+    site, plan = coordinator.participants[0], coordinator.get_request(0, UploadRequest)
+    provisional = LimitsRequest(plan.run, {Size.SAMPLE_COUNT: 1.0}, is_provisional=True)
+
+    assert site.answer_limits(provisional) is None
+    assert site.is_upload_withheld
+    with pytest.raises(OutlierError):
+        site.accept_upload_request(plan)
+    for is_provisional in (True, False):
+        with pytest.raises(ProtocolError, match="limits"):
+            site.answer_limits(LimitsRequest(plan.run, {Size.SAMPLE_COUNT: 2.0}, is_provisional))
+
+    if is_waived:
+        for request in (LimitsRequest(plan.run, {}), provisional):
+            assert site.answer_limits(request)
+        site.accept_upload_request(plan)
+    else:
+        with pytest.raises(OutlierError):
+            site.answer_limits(replace(provisional, is_provisional=False))
+        with pytest.raises(ProtocolError, match="differ from the accepted ones"):
+            site.answer_limits(LimitsRequest(plan.run, {}))
+
+
 def test_outlier_accepts_no_plan(coordinator):
     coordinator.advance_to_phase(Phase.UPLOAD)
     site, request = coordinator.participants[0], coordinator.get_request(0, UploadRequest)

@@ -222,6 +222,22 @@ def test_false_limits_cannot_make_a_site_replace_its_sent_result(scenario):
     assert len(scenario.trained_models) == 1
 
 
+def test_result_beyond_provisional_limits_is_kept_and_not_called_an_outlier(scenario, caplog):
+    async def script():
+        await scenario.advance_to_phase(Phase.UPLOAD)
+        plan = scenario.get_request(UploadRequest)
+        limits = LimitsRequest(plan.run, {Size.SAMPLE_COUNT: 1.0}, is_provisional=True)
+        answer = await scenario.exchange(limits, plan, LimitsRequest(plan.run, {}))
+        assert answer == LimitsAnswer(plan.run)
+        assert "upload" not in scenario.list_audit_events()
+        open_retry(scenario)
+        await scenario.close_upload()
+
+    scenario.run_script(script)
+    assert len(scenario.trained_models) == 1
+    assert "as an outlier" not in caplog.text and not scenario.list_withdrawals()
+
+
 def test_site_above_a_signed_maximum_shares_no_report(scenario, caplog):
     rounds, membership = scenario.rounds, scenario.membership
 

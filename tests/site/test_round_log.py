@@ -73,7 +73,8 @@ def test_round_log_states_outcome_of_run_once(last_step, exclusion, expected_lin
         log.on_received(status)
         log.on_version_verified(mock.Mock(version=2), DIGEST)
 
-    sampled, outcome, version = caplog.messages
+    sampled, *progress, outcome, version = caplog.messages
+    assert progress == ["attempt 7: upload stored"] * (last_step == "commit")
     assert sampled == "attempt 7: sampled on version 2, report due in 300 s, upload in 570 s"
     assert version == "the newest version is 2"
     assert outcome.startswith(f"attempt 7: {expected_line}")

@@ -196,11 +196,14 @@ class SumRevealRequest(Message, frozen=True):
     ciphertexts: bytes
 
 
-class LimitsRequest(Message, frozen=True):
+class LimitsRequest(Message, frozen=True, omit_defaults=True):
     """Asks a reporter to accept the limits on its sizes, or to withdraw as an outlier."""
 
     run: Digest
     limits: Limits
+    is_provisional: bool = False
+    """The limits are those of an earlier round. A site that exceeds them withholds its upload,
+    until a final request repeats or waives them."""
 
 
 class UploadRequest(Message, frozen=True):

@@ -50,7 +50,7 @@ from secagg.protocol.vector.bound_report import create_bound_report
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.masking import MaskedUpload
 from secagg.protocol.vector.model import Model
-from secagg.protocol.vector.outliers import NO_LIMITS, validate_sizes
+from secagg.protocol.vector.outliers import NO_LIMITS, OutlierError, validate_sizes
 from secagg.protocol.vector.size_report import create_size_report
 from secagg.protocol.vector.update import Update
 from secagg.protocol.wire import Flags
@@ -233,20 +233,41 @@ class Participant(MaskingSite):
         )
         return ReportAnswer(context.digest, bundle)
 
-    def answer_limits(self, request: LimitsRequest) -> LimitsAnswer:
-        """Raises OutlierError. Answers to several lists would let a coordinator bisect a size."""
+    def answer_limits(self, request: LimitsRequest) -> LimitsAnswer | None:
+        """Return None while provisional limits withhold the upload. Final ones raise OutlierError.
+
+        Answers to several lists would let a coordinator bisect a size. So final limits may only
+        repeat the provisional ones, or be empty.
+        """
         if self.context.policy.is_private:
             raise ProtocolError("cannot answer the limits: the policy requires privacy")
         if self._reported is None:
             raise ProtocolError("cannot answer the limits: this site has not reported")
-        if self._limits_request is None:
+        if (accepted := self._limits_request) is None:
             if self._upload_request is not None:
                 raise ProtocolError("cannot answer the limits: they follow the plan")
             self._limits_request = request
-        elif request != self._limits_request:
+        elif accepted.is_provisional and not request.is_provisional:
+            if request.limits not in (accepted.limits, NO_LIMITS):
+                raise ProtocolError("final limits neither repeat nor waive the provisional ones")
+            self._limits_request = request
+        # A node that lags may still send provisional limits after the final ones.
+        elif request != accepted and request.is_provisional == accepted.is_provisional:
             raise ProtocolError("limits differ from the accepted ones")
+        if self.is_upload_withheld:
+            return None
         self._validate_limits(self._reported)
         return LimitsAnswer(request.run)
+
+    @property
+    def is_upload_withheld(self) -> bool:
+        """Whether the update exceeds provisional limits. The caller then ignores the plan."""
+        if self._reported and self._limits_request and self._limits_request.is_provisional:
+            try:
+                self._validate_limits(self._reported)
+            except OutlierError:
+                return True
+        return False
 
     def accept_upload_request(self, request: UploadRequest) -> None:
         """The limits are optional: the leader skips them if no reporter can exceed them."""

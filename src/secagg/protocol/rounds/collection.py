@@ -56,7 +56,6 @@ class PhaseCollection:
         self._staged_by_link: dict[str, set[int]] = {}
         self._late_since: dict[int, float] = {}
         self._paced_at = float("-inf")
-        self._extended_deadline = (view.attempt.upload_deadline + view.attempt.deadline) / 2
         self.common_upload_deadline = self._select_common_upload_deadline()
         """The result of `get_upload_deadline` for every site that no failover has delayed."""
         self.expected_upload_end = view.attempt.upload_deadline
@@ -82,19 +81,22 @@ class PhaseCollection:
 
     def _select_common_upload_deadline(self) -> float:
         view = self.view
-        if view.state.phase is Phase.UPLOAD and view.context.find_survivor_error(view.committed):
-            return self._extended_deadline
+        if view.state.phase is Phase.UPLOAD and (
+            view.state.has_extended_uploads or view.context.find_survivor_error(view.committed)
+        ):
+            return view.attempt.extended_upload_deadline
         return view.attempt.upload_deadline
 
     def get_upload_deadline(self, position: int) -> float:
         """Return until when the site is awaited, and by when its estimate must let it finish.
 
         Half of the time after `Attempt.upload_deadline` goes to a site that a failover may have
-        delayed in this attempt, and to every site if closing at that deadline would abort it.
+        delayed in this attempt, and to every site if the wait for trainers has delayed the uploads
+        or if closing at that deadline would abort the attempt.
         """
         view = self.view
         if self._presence.was_failing_over(view.context.sample[position], view.attempt.opened_at):
-            return self._extended_deadline
+            return view.attempt.extended_upload_deadline
         return self.common_upload_deadline
 
     def update_view(self, view: RunView, now: float) -> None:
@@ -239,6 +241,12 @@ class PhaseCollection:
 
         return list(filter(is_timely, self.answers))
 
+    def get_upload_bytes_left(self, position: int) -> int:
+        report = self._presence.get_report(self.view.context.sample[position])
+        if report.run != self.view.state.digest or report.upload_bytes_left is None:
+            return self.view.upload_format.get_planned_size(position)
+        return report.upload_bytes_left
+
     def update_upload_estimates(self, now: float) -> None:
         """Find the pending uploads that cannot finish by their deadlines."""
         if not self._is_estimate_due(now):
@@ -246,9 +254,7 @@ class PhaseCollection:
         view, transfer_seconds = self.view, 0.0
         for position in self.pending:
             report = self._presence.get_report(view.context.sample[position])
-            upload_size = report.upload_bytes_left
-            if report.run != view.state.digest or upload_size is None:
-                upload_size = view.upload_format.get_planned_size(position)
+            upload_size = self.get_upload_bytes_left(position)
             # Other sites may make up for the planned slices. A report may precede that limit.
             min_size = max(0, upload_size - view.upload_format.get_omissible_size(position))
             demands = [(self.get_upload_deadline(position), (0, min_size))]

@@ -2,8 +2,9 @@
 
 A retry allows for those of its round. Some models miss the floor after most dropouts, because few
 sites dominate some of their tensors, so repeated misses also widen the following rounds. The margin
-only saves attempts: the decoder checks the floor in any case. It shrinks again if uploads are late,
-because a plan that the links cannot carry would otherwise stop training or exclude slow sites.
+only saves attempts: the decoder checks the floor in any case. It shrinks again if its bits have
+made an upload late, because it would otherwise stop training or exclude slow sites. An upload that
+is late at every width changes nothing.
 
 Meanwhile, the trailers show which tensors are *concentrated*: dropouts take far more of their
 update than of the others'. Those keep the bits much longer, and each such observation renews them.
@@ -14,8 +15,11 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from secagg.protocol.operations import AbortReason, AttemptRecord, Exclusion
-from secagg.protocol.rounds.state import ClusterState
+from secagg.protocol.rounds.state import ClusterState, Phase
 from secagg.protocol.rounds.view import RunView
+from secagg.protocol.vector.encoding import MAX_DROPPED_BITS, UploadFormat
+from secagg.protocol.vector.planning import RETRY_EXTRA_BITS
+from secagg.protocol.wire import encode
 
 _WINDOW_ATTEMPT_COUNT = 32
 _CONCENTRATION_ATTEMPT_COUNT = 255
@@ -52,6 +56,39 @@ def list_late_uploads(run: RunView, exclusions: Mapping[int, Exclusion]) -> list
     ]
 
 
+def reduce_costly_margin(
+    state: ClusterState, run: RunView, missing_sizes: Mapping[int, float]
+) -> ClusterState:
+    """End the margin of the plan of `run` if an upload would have been in time without it.
+
+    `missing_sizes` are by position: the bytes that each late upload lacks at its deadline. The
+    margin of a retry ends with its round anyway.
+    """
+    missed_floor_count = get_missed_floor_count(state)
+    concentrated = frozenset(list_concentrated_tensors(state))
+    has_margin = (missed_floor_count or concentrated) and not run.context.policy.is_private
+    if state.retry.missed_floor_count or not (missing_sizes and has_margin):
+        return state
+    upload_format = run.upload_format
+    widths = bytes(
+        max(
+            width - RETRY_EXTRA_BITS * (missed_floor_count or index in concentrated),
+            min(width, MAX_DROPPED_BITS + 1),
+        )
+        for index, width in enumerate(upload_format.encoding.widths)
+    )
+    plain_encoding = encode(replace(upload_format.encoding, widths=widths))
+    plain_format = UploadFormat(run.context, plain_encoding, run.base_model)
+    if all(
+        size > upload_format.get_planned_size(position) - plain_format.get_planned_size(position)
+        for position, size in missing_sizes.items()
+    ):
+        return state
+    if missed_floor_count:
+        return replace(state, missed_floor_attempts=())
+    return replace(state, concentration_counters=b"")
+
+
 def update_floor_margin(
     state: ClusterState,
     run: RunView,
@@ -69,12 +106,13 @@ def update_floor_margin(
     if record.abort_reason is AbortReason.MISSED_FLOOR:
         round_count += 1
         attempts.append(record.attempt)
-    elif list_late_uploads(run, exclusions):
+    elif run.state.phase is Phase.UPLOAD and list_late_uploads(run, exclusions):
+        # Too few uploads arrived, and the nodes' throughput may be the cause instead of a link.
         round_count = max(round_count - 1, 0)
         attempts, state = [], replace(state, concentration_counters=b"")
     counters = state.concentration_counters
-    # A model that does not miss the floor repeatedly needs no further bits.
-    if magnitudes and (counters or len(attempts) > 1):
+    # A model that has not missed the floor needs no further bits.
+    if magnitudes and (counters or attempts):
         counters = _update_concentration(state, magnitudes)
     return replace(
         state,

@@ -1,16 +1,23 @@
 """A run's plan: measured, after its bound sum, or early, from the forecast of earlier attempts."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from secagg.protocol.rounds.floor_margin import get_missed_floor_count, list_concentrated_tensors
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.vector.bound_report import Bounds
-from secagg.protocol.vector.encoding import UploadFormat
-from secagg.protocol.vector.forecast import Forecast, find_plan_error
+from secagg.protocol.vector.encoding import Encoding, UploadFormat
+from secagg.protocol.vector.forecast import (
+    DEFAULT_MARGINS,
+    MARGIN_EXTENSIONS,
+    Forecast,
+    Margins,
+    find_plan_error,
+    keep_precision,
+)
 from secagg.protocol.vector.planning import plan_encoding
 from secagg.protocol.vector.size_report import SizeSummary
-from secagg.protocol.wire import encode, list_positions
+from secagg.protocol.wire import decode, encode, list_positions
 
 MIN_PLANE_UPLOAD_BYTES = 2**24
 """A smaller upload has fewer blocks than a plane has slices, and its planes fit into the socket's
@@ -76,12 +83,35 @@ def plan_uploads(
 
 
 def plan_early_uploads(
-    view: StateView, run: RunView, presence: Presence, forecast: Forecast
+    view: StateView,
+    run: RunView,
+    presence: Presence,
+    forecast: Forecast,
+    margins: Margins = DEFAULT_MARGINS,
 ) -> bytes:
     """Any participant may still report, so the plan holds the rounding noise of all of them."""
-    bounds = forecast.predict_bounds(run.base_model)
+    bounds = forecast.predict_bounds(run.base_model, margins)
     positions = list_positions(run.participants)
     return plan_uploads(view, run, presence, forecast.sizes, bounds, positions, is_early=True)
+
+
+def widen_early_plan(
+    view: StateView,
+    run: RunView,
+    presence: Presence,
+    forecast: Forecast,
+    default_plan: bytes,
+    is_acceptable: Callable[[UploadFormat], bool],
+) -> bytes:
+    """Add each of `MARGIN_EXTENSIONS` to `default_plan` for which `is_acceptable` holds."""
+    margins, plan = DEFAULT_MARGINS, default_plan
+    for extension in MARGIN_EXTENSIONS:
+        wider_margins = margins.merge(extension)
+        wider_plan = plan_early_uploads(view, run, presence, forecast, wider_margins)
+        wider_plan = encode(keep_precision(decode(wider_plan, Encoding), decode(plan, Encoding)))
+        if is_acceptable(UploadFormat(run.context, wider_plan, run.base_model)):
+            margins, plan = wider_margins, wider_plan
+    return plan
 
 
 def find_early_plan_error(
@@ -91,7 +121,9 @@ def find_early_plan_error(
     if run.is_early:
         upload_format = run.upload_format
     elif forecast := get_forecast(view, run):
-        plan = plan_early_uploads(view, run, presence, forecast)
+        # A tensor's first change or new sign says nothing about the next round.
+        margins = Margins(covers_new_tensors=True, covers_sign_changes=True)
+        plan = plan_early_uploads(view, run, presence, forecast, margins)
         upload_format = UploadFormat(run.context, plan, run.base_model)
     else:
         return None

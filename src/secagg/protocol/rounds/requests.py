@@ -38,6 +38,7 @@ from secagg.protocol.sharing.key_table import (
 from secagg.protocol.sharing.reports import verify_report_bundle
 from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.signatures import verify_signature
+from secagg.protocol.vector.outliers import NO_LIMITS
 from secagg.protocol.wire import pack_flags
 
 
@@ -104,7 +105,9 @@ def _build_participant_requests(view: RunView, position: int) -> list[Request]:
     may_upload = view.accepts_uploads and view.uploaders[position]
     # Under an early plan, the limits must reach an outlier before the plan does.
     if run.phase is Phase.LIMITS or (view.is_early and may_upload):
-        requests.append(LimitsRequest(run.digest, view.limits))
+        is_waived = run.sizes is not None and not run.sizes.may_have_outliers
+        limits = NO_LIMITS if is_waived else view.limits
+        requests.append(LimitsRequest(run.digest, limits, is_provisional=run.sizes is None))
     if may_upload:
         offset = view.get_group_key_offset(position)
         masking_sites = pack_flags(view.masking_sites)

@@ -45,7 +45,7 @@ def is_end_distant(
             return was_distant  # There may be no estimate yet.
         return collection.expected_upload_end > now + lead_seconds
     if run.is_early:  # The round may end with the last report.
-        expected_end = run.attempt.opened_at + view.state.last_report_seconds
+        expected_end = run.attempt.opened_at + view.state.last_training_seconds
         return run.state.phase is Phase.REPORT and expected_end > now + lead_seconds
     last_upload = view.state.last_upload
     is_before_uploads = run.state.statement is None

@@ -22,8 +22,8 @@ shares in a *reveal* phase. A member signs one set for each sum, so no sum is op
 
 A site that leaves the chain above after the keys phase still serves on the committee.
 
-That *measured* plan lets no upload start before the last report. If trainers take long, the leader
-commits an *early* plan and limits during the report phase instead, from `ClusterState.forecast`.
+That *measured* plan lets no upload start before the last report. If that would be too late, the
+leader commits an *early* plan and limits during the report phase, from `ClusterState.forecast`.
 Each site then uploads once its own report is committed. The phases and their sets stay the same,
 but the small sums now verify the limits and the plan, and the attempt aborts if they do not fit.
 
@@ -147,8 +147,8 @@ class Run(Document, frozen=True, kw_only=True):
     """The bitmap of the sites that may report only the result that they last sent in this round."""
 
     early_limits: Limits | None = None
-    """The outlier limits that were committed with an early plan. Sites get these instead of the
-    limits of `sizes`."""
+    """The outlier limits that were committed with an early plan. A site that exceeds them withholds
+    its upload until the size sum has confirmed or waived them."""
     report_tables: tuple[ShareTableRef, ...] = ()
     """The shares of both small sums. Their senders are the reporters. Only a run with an early plan
     has more than one."""
@@ -164,6 +164,9 @@ class Run(Document, frozen=True, kw_only=True):
     is committed with `early_limits`."""
     slice_limits: bytes = b""
     """After how many slices of its bit planes each narrow site stops, by position."""
+    has_extended_uploads: bool = False
+    """Whether the wait for trainers has moved the end of the upload phase to
+    `Attempt.extended_upload_deadline`."""
     checkpoints: tuple[Checkpoint, ...] = ()
     """The committed partial sums. No two have a member in common, and their union is the survivor
     set."""
@@ -216,6 +219,11 @@ class Attempt(Document, frozen=True, kw_only=True):
     @property
     def upload_deadline(self) -> float:
         return self.opened_at + self.settings.upload_window_seconds - self.extra_reserve_seconds
+
+    @property
+    def extended_upload_deadline(self) -> float:
+        """Half of the publication's reserve may go to uploads that others have delayed."""
+        return (self.upload_deadline + self.deadline) / 2
 
     @property
     def deadline(self) -> float:
@@ -356,10 +364,8 @@ class ClusterState(FederationState, frozen=True, kw_only=True):
     """How long the uploads of the latest attempt on this model took."""
     forecast: Forecast | None = None
     """The sizes that the latest bound sum has shown, from which an early plan is made."""
-    prefers_early_plan: bool = False
-    """Whether an early plan was, or would have been, faster in the last round's first attempt."""
-    last_report_seconds: float = 0.0
-    """The time from the opening of that attempt to its last report over a link that is not slow."""
+    last_training_seconds: float = 0.0
+    """The longest time from a download's end to its report in the last round's first attempt."""
     publication_seconds: tuple[float, ...] = ()
     """The durations of the latest publications, oldest first; see `publication_reserve`."""
     revealed_sets: tuple[bytes, ...] = ()

@@ -242,9 +242,10 @@ def _get_seen_sites(state: ClusterState, view: RunView) -> set[int]:
 
 
 def commit_early_plan(
-    state: ClusterState, view: RunView, encoding: bytes, limits: Limits
+    state: ClusterState, view: RunView, encoding: bytes, limits: Limits, *, is_extended: bool
 ) -> Proposal:
-    return Proposal(_update_run(state, view, encoding=encoding, early_limits=limits))
+    changes = {"encoding": encoding, "early_limits": limits, "has_extended_uploads": is_extended}
+    return Proposal(_update_run(state, view, **changes))
 
 
 def _add_report_table(
@@ -291,11 +292,18 @@ def close_reports(
     exclusions: Exclusions,
     outlier_sizes: Mapping[int, Size],
     now: float,
+    *,
+    is_extended: bool = False,
 ) -> Proposal:
     """Commit the reporter set. `bundles` are the shares that no table holds yet."""
     tables, blobs = _add_report_table(view, bundles)
     reporters = pack_positions([*list_positions(view.reporters), *bundles], view.context.size)
-    context, changes = view.context, {"outlier_sizes": dict(outlier_sizes), "report_tables": tables}
+    context = view.context
+    changes = {
+        "outlier_sizes": dict(outlier_sizes),
+        "report_tables": tables,
+        "has_extended_uploads": is_extended or view.state.has_extended_uploads,
+    }
     if (scale := PrivateScale.from_policy(context.policy, view.base_model.parameter_count)) is None:
         statement = SumStatement(view.state.digest, SumKind.SIZE, reporters)
         state = _enter_phase(
@@ -330,12 +338,15 @@ def certify_sum(
     return Proposal(_enter_phase(state, view, phase, now, sum_certificate=certificate))
 
 
-def commit_limits(state: ClusterState, view: RunView, sizes: SizeSummary, now: float) -> Proposal:
+def commit_limits(
+    state: ClusterState, view: RunView, sizes: SizeSummary, now: float, *, is_extended: bool = False
+) -> Proposal:
     """If the histograms show that no reporter exceeds a limit, they are all in the bound set."""
     if sizes.may_have_outliers:
         state = _enter_phase(state, view, Phase.LIMITS, now, sizes=sizes, sum_certificate=None)
         return Proposal(state)
-    return _commit_bound_set(state, view, {}, now, sizes=sizes)
+    is_extended |= view.state.has_extended_uploads
+    return _commit_bound_set(state, view, {}, now, sizes=sizes, has_extended_uploads=is_extended)
 
 
 def close_limits(

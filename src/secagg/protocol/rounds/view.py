@@ -169,10 +169,11 @@ class RunView:
 
     @property
     def limits(self) -> Limits:
-        """Those that the sites get."""
-        if self.state.early_limits is not None:
-            return self.state.early_limits
-        return self.state.sizes.limits if self.state.sizes else NO_LIMITS
+        """Those that select the outliers. Early ones yield to a size sum that shows none."""
+        sizes, early_limits = self.state.sizes, self.state.early_limits
+        if early_limits is not None and (sizes is None or sizes.may_have_outliers):
+            return early_limits
+        return sizes.limits if sizes else NO_LIMITS
 
     def get_group_key_offset(self, position: int) -> bytes:
         """Available while the run accepts uploads."""

@@ -135,6 +135,14 @@ class Model:
             for index, tensor in enumerate(self.tensors)
         ]
 
+    @cached_property
+    def min_values(self) -> list[float]:
+        """The smallest value of each tensor; zeros for integers and empty tensors."""
+        return [
+            0.0 if tensor.is_integer or not tensor.size else float(self.get_values(index).min())
+            for index, tensor in enumerate(self.tensors)
+        ]
+
     def get_bytes(self, start: int, stop: int) -> memoryview:
         """Return the part of the file that holds the non-empty range of the flat vector."""
         segments = list(self.iterate_segments(start, stop))

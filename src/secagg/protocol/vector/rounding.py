@@ -24,6 +24,7 @@ from secagg.protocol.vector.error_bounds import ErrorBounds, create_error_bounds
 from secagg.protocol.vector.grid import fit_grid_step, round_mantissa
 from secagg.protocol.vector.model import Model
 from secagg.protocol.vector.noise import Noise, compute_noise
+from secagg.protocol.vector.signs import Signs
 from secagg.protocol.vector.trailer import MAGNITUDE_UNCERTAINTY, Totals
 
 _FLOAT64_ERROR = 2.0**-49
@@ -136,7 +137,7 @@ class _Budget:
 
         smallest, largest = self.base.magnitude_ranges[index]
         min_value = max(0.0, smallest - max_magnitude)
-        if self.upload_format.nonnegative_flags[index]:
+        if Signs.NEGATIVE not in self.totals.signs[index]:
             tolerance = min(tolerance, precision.get_nonnegative_tolerance(magnitude, min_value))
         min_ulp = precision.get_ulp(tensor, min_value)
         spare_error = tolerance * magnitude + min_ulp * 0.49 - noise

@@ -109,6 +109,13 @@ class Contribution:
                     self._cancel_task()
                     self._withdrawal = self._withdraw_outlier(error)
                     return self._withdrawal
+            case UploadRequest() if participant.is_upload_withheld:
+                logger.info(
+                    "site %s uploads after the last report: its result exceeds the outlier limits "
+                    "of the previous round, and this round's are not known yet",
+                    self._site.site_id,
+                )
+                return None
             case UploadRequest():
                 participant.accept_upload_request(request)
                 if self._report is not None and not self._is_uploading:

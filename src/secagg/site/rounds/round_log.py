@@ -108,16 +108,15 @@ class RoundLog(SiteObserver):
     def _log_status(self, status: Status) -> None:
         self.round_seconds = status.round_seconds
         is_current = status.run is not None and status.run == self._run
-        if is_current and status.upload_state is UploadState.COMMITTED:
-            logger.info("attempt %d: upload committed", self._attempt)
-            self._run = None
-        elif is_current and status.upload_state is UploadState.STORED:
+        if is_current and status.upload_state in (UploadState.STORED, UploadState.COMMITTED):
+            is_committed = status.upload_state is UploadState.COMMITTED
             if self._stored_run != status.run:
                 self._stored_run = status.run
-                logger.info(
-                    "attempt %d: upload stored; it is committed after the last site has trained",
-                    self._attempt,
-                )
+                note = "" if is_committed else "; it is committed after the last site has trained"
+                logger.info("attempt %d: upload stored%s", self._attempt, note)
+            if is_committed:
+                logger.info("attempt %d: upload committed", self._attempt)
+                self._run = None
         elif is_current and status.upload_state is UploadState.CLOSED:
             self._log_exclusion(status.exclusion)
             self._run = None

@@ -1,5 +1,6 @@
 """The two phases that choose the sets of the small sums: the reports, and the limits."""
 
+import functools
 import math
 import random
 from collections.abc import Collection
@@ -9,8 +10,14 @@ from msgspec.structs import replace
 from secagg.protocol.messages import ReportAnswer
 from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds import abort_messages, transitions
+from secagg.protocol.rounds.early_plan_timing import EarlyPlanTiming
 from secagg.protocol.rounds.phases.planner import PhasePlanner
-from secagg.protocol.rounds.plans import awaits_rates, get_forecast, plan_early_uploads
+from secagg.protocol.rounds.plans import (
+    awaits_rates,
+    get_forecast,
+    plan_early_uploads,
+    widen_early_plan,
+)
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.report_timing import ReportTiming
 from secagg.protocol.rounds.reporter_selection import ReporterSelection
@@ -31,9 +38,9 @@ because the round may end with that upload. Together, the three limit a run to 1
 class ReportPlanner(PhasePlanner):
     """Waits for each live trainer while its own link leaves it time to upload.
 
-    If that wait delays the other uploads, it commits an early plan, and from then on commits the
-    reports in batches, whose sites upload at once. If it has no early plan and the wait has left
-    other uploads too little time, it defers all uploads to a new attempt of the same sample.
+    If that wait may make other uploads late, it commits an early plan, and from then on commits the
+    reports in batches, whose sites upload at once. Without an early plan, late uploads get the
+    extended deadline. If even that is too near, it defers them to a new attempt of the same sample.
     """
 
     def __init__(
@@ -47,11 +54,13 @@ class ReportPlanner(PhasePlanner):
         """Those of the last selection that found no set, which every step would repeat."""
         self._report_times: dict[int, float] = {}
         """By position: when this leader first held the site's report."""
+        self._download_times: dict[int, float] = {}
+        """By position: when this leader last saw the site download its base."""
         self._has_seen_all_reports = (
             now < run.state.phase_started_at + run.attempt.settings.heartbeat_seconds
         )
         """False after a failover, when `_report_times` may be those of repeated reports."""
-        self._compared_at = self._batch_proposed_at = -math.inf
+        self._estimated_at = self._batch_proposed_at = -math.inf
         awaited_sites = run.attempt.awaited_sites
         self._awaited_sites = frozenset(unpack_indexes(awaited_sites)) if awaited_sites else None
 
@@ -71,7 +80,27 @@ class ReportPlanner(PhasePlanner):
             return proposal
         elif self._should_abort(now):
             return self._abort_without_survivors(view.state, self._list_reporters(), now)
-        return self._commit_batch(timing) if collection.view.is_early else self._plan_early(timing)
+        if now >= self._estimated_at + collection.view.attempt.settings.heartbeat_seconds:
+            self._estimated_at = now
+            training_start_times = self._update_training_start_times(timing)
+            if not collection.view.is_early:
+                return self._plan_early(timing, training_start_times)
+        return self._commit_batch(timing) if collection.view.is_early else None
+
+    def _update_training_start_times(self, timing: ReportTiming) -> dict[int, float]:
+        """Return when the download of each awaited site has ended, or is expected to end."""
+        start_times = {}
+        for position in self.collection.iterate_awaited(timing.now):
+            if (seconds := timing.get_download_seconds(position)) is not None:
+                self._download_times[position] = timing.now
+            start_times[position] = self._get_download_end(timing, position) + (seconds or 0.0)
+        return start_times
+
+    def _get_download_end(self, timing: ReportTiming, position: int) -> float:
+        """A new leader has not seen the end of a slow link's download."""
+        is_slow = timing.view.expected_pacing.is_slow_link(timing.get_report(position))
+        default = self.collection.started_at if is_slow else timing.run.attempt.opened_at
+        return self._download_times.get(position, default)
 
     def _list_reporters(self) -> set[int]:
         return {*self.collection.answers, *list_positions(self.collection.view.reporters)}
@@ -115,34 +144,38 @@ class ReportPlanner(PhasePlanner):
             and self._presence.was_failing_over(index, now)
         )
 
-    def _plan_early(self, timing: ReportTiming) -> Proposal | None:
-        """Propose an early plan if it is faster or necessary, and costs no reporter its upload."""
+    def _plan_early(
+        self, timing: ReportTiming, training_start_times: dict[int, float]
+    ) -> Proposal | None:
+        """Propose an early plan if it is necessary, and costs no reporter its upload."""
         view, run, now = timing.view, timing.run, timing.now
         settings, forecast = run.attempt.settings, get_forecast(view, run)
         # The retry rule chooses among the reporters, so no upload may precede that choice.
         if not run.attempt.may_plan_early or forecast is None or view.state.revealed_sets:
             return None
         # A retry's sites may have their results already, and report them within this time.
-        start = run.state.phase_started_at + settings.liveness_timeout_seconds
-        if now < max(start, self._compared_at + settings.heartbeat_seconds):
+        if now < run.state.phase_started_at + settings.liveness_timeout_seconds:
             return None
         if awaits_rates(view, run, self._presence, list_positions(run.participants), now):
             return None
-        self._compared_at = now
-        awaited = list(self.collection.iterate_awaited(now))
-        if not awaited or not (
-            view.state.prefers_early_plan
-            or timing.is_plan_overdue(self.collection.answers, awaited)
-            or timing.is_early_plan_faster(timing.predict_start_times(self._report_times, awaited))
-        ):
+        reporters = self.collection.answers.keys() - self.collection.list_departures(now).keys()
+        early = EarlyPlanTiming(timing, forecast.headroom_bits, reporters, training_start_times)
+        if not training_start_times or not early.is_plan_due():
             return None
         plan = plan_early_uploads(view, run, self._presence, forecast)
         upload_format = UploadFormat(run.context, plan, run.base_model)
-        if not timing.can_upload_early(self._list_timely_sites(timing), upload_format):
+        if not early.can_upload_early(self._list_timely_sites(timing), upload_format):
             return None
-        if timing.needs_measured_plan(self.collection.answers, awaited, upload_format):
+        if early.needs_measured_plan(upload_format):
             return None
-        return transitions.commit_early_plan(view.state, run, plan, forecast.sizes.limits)
+        can_widen = functools.partial(early.can_widen, upload_format)
+        return transitions.commit_early_plan(
+            view.state,
+            run,
+            widen_early_plan(view, run, self._presence, forecast, plan, can_widen),
+            forecast.sizes.limits,
+            is_extended=early.needs_extension(upload_format),
+        )
 
     def _list_timely_sites(self, timing: ReportTiming) -> list[int]:
         """Return the live reporters whose uploads only the wait for other sites can make late."""
@@ -187,15 +220,26 @@ class ReportPlanner(PhasePlanner):
                 continue
             state = self._record_timing(timing)
             exclusions = collection.list_exclusions(now) | absent
-            if late_positions := self._list_delayed_uploads(timing, left_out):
+            deadline = run.attempt.extended_upload_deadline
+            late_positions = self._list_delayed_uploads(timing, left_out, deadline)
+            if late_positions and self._awaited_sites is None:
                 message = abort_messages.describe_deferral(run.context, late_positions)
                 reporters = collection.answers.keys() - absent.keys()
                 return transitions.defer_uploads(state, run, reporters, exclusions, message, now)
             exclusions |= left_out
             answers = self._select_answers(ReportAnswer).items()
             bundles = {key: item.bundle for key, item in answers if key not in exclusions}
+            # The small sums precede the uploads, and may take longer than a heartbeat.
+            deadline = run.attempt.upload_deadline - view.pacing.small_sum_seconds / 2
+            is_extended = bool(self._list_delayed_uploads(timing, left_out, deadline))
             return transitions.close_reports(
-                state, run, bundles, exclusions, collection.outlier_sizes, now
+                state,
+                run,
+                bundles,
+                exclusions,
+                collection.outlier_sizes,
+                now,
+                is_extended=is_extended,
             )
         return None
 
@@ -206,18 +250,19 @@ class ReportPlanner(PhasePlanner):
             return state
         # A trainer that has hung may do so again, and then delays the last report likewise.
         timed_out = dict.fromkeys(self.collection.iterate_awaited(timing.now), timing.now)
-        return replace(
-            state,
-            prefers_early_plan=timing.is_early_plan_faster(self._report_times),
-            last_report_seconds=timing.measure_report_seconds(self._report_times | timed_out),
+        durations = (
+            reported_at - self._get_download_end(timing, position)
+            for position, reported_at in (self._report_times | timed_out).items()
         )
+        return replace(state, last_training_seconds=max(durations, default=0.0))
 
-    def _list_delayed_uploads(self, timing: ReportTiming, left_out: Collection[int]) -> list[int]:
-        if timing.run.is_early or self._awaited_sites is not None:
+    def _list_delayed_uploads(
+        self, timing: ReportTiming, left_out: Collection[int], deadline: float
+    ) -> list[int]:
+        """Return the sites that would miss `deadline` only because of the wait for trainers."""
+        if timing.run.is_early:
             return []
         positions = [item for item in self._list_timely_sites(timing) if item not in left_out]
-        # If a failover has delayed the reports, the extension that it grants must avert the abort.
-        deadline = max(map(self.collection.get_upload_deadline, range(timing.run.context.size)))
         return timing.list_late_uploads(positions, deadline)
 
     def _select_exclusions(

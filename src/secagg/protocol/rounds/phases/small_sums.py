@@ -23,7 +23,7 @@ from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.sharing.field import Elements
 from secagg.protocol.sharing.reports import SumKind, restore_report_sum
 from secagg.protocol.vector.bound_report import decode_bounds
-from secagg.protocol.vector.forecast import create_forecast
+from secagg.protocol.vector.forecast import anticipate_signs, create_forecast
 from secagg.protocol.vector.size_report import find_disputed_size, summarize_sizes
 from secagg.protocol.wire import list_positions
 
@@ -104,13 +104,15 @@ class SumRevealPlanner(CommitteePlanner):
         run, state = self.collection.view, view.state
         policy, reporter_count = run.context.policy, int(run.reporters.sum())
         sizes = summarize_sizes(total, reporter_count, policy, state.retry.opened_limits)
-        if run.is_early and (
-            size := find_disputed_size(total, reporter_count, policy, sizes.limits, run.limits)
-        ):
+        size = None
+        if run.is_early:
+            size = find_disputed_size(total, reporter_count, policy, sizes.limits, run.limits)
+        if size and sizes.may_have_outliers:
             forecast = state.forecast and replace(state.forecast, is_reliable=False)
             cause = f"this round's limit of {size} may select other outliers"
             return self._abort_for_mismatch(replace(state, forecast=forecast), cause, now)
-        return transitions.commit_limits(state, run, sizes, now)
+        # The early limits are then waived, and the uploads that they withheld start only now.
+        return transitions.commit_limits(state, run, sizes, now, is_extended=size is not None)
 
     def _commit_plan(self, view: StateView, total: Elements, now: float) -> Proposal:
         run, presence = self.collection.view, self._presence
@@ -127,6 +129,7 @@ class SumRevealPlanner(CommitteePlanner):
         state = replace(view.state, forecast=forecast)
         if not run.is_early:
             positions = list_positions(run.uploaders)
+            bounds = anticipate_signs(bounds, run.base_model, get_forecast(view, run))
             plan = plan_uploads(view, run, presence, run.sizes, bounds, positions)
             return transitions.commit_plan(state, run, plan, now)
         if error is not None:

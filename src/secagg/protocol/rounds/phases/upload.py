@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from secagg.protocol.rounds import transitions
+from secagg.protocol.rounds.floor_margin import list_late_uploads, reduce_costly_margin
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.slice_limits import plan_slice_limits
@@ -78,7 +79,17 @@ class UploadPlanner(PhasePlanner):
             if not run.committed[position]
         }
         cutoff_at = (self._closing_since or now) if exclusions else None
+        late_positions = list_late_uploads(run, exclusions)
+        missing_sizes = {item: self._estimate_missing_size(item, now) for item in late_positions}
+        state = reduce_costly_margin(state, run, missing_sizes)
         return transitions.freeze_survivors(state, run, exclusions, cutoff_at, now)
+
+    def _estimate_missing_size(self, position: int, now: float) -> float:
+        """Return the bytes that a late upload would still lack at its deadline."""
+        collection, run = self.collection, self.collection.view
+        report = self._presence.get_report(run.context.sample[position])
+        seconds_left = max(0.0, collection.get_upload_deadline(position) - now)
+        return collection.get_upload_bytes_left(position) - seconds_left * report.upload_rate
 
     def _limit_slices(self, view: StateView, now: float) -> Proposal | None:
         run = self.collection.view
