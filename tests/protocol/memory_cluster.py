@@ -78,6 +78,7 @@ class MemoryCluster:
 
         self.records = []
         self.spending_records = []
+        self.unmask_jobs = []
         self.opened_sets = []
         """Of the current round."""
         self.now = 0.0
@@ -209,6 +210,7 @@ class MemoryCluster:
         return self._sites[index].answer_request(request)
 
     def _unmask(self, job):
+        self.unmask_jobs.append(job)
         state, run = job.view.state, job.run
         outcome = unmask_sum(job.view, job.reveals)
         if outcome is None:
@@ -219,7 +221,9 @@ class MemoryCluster:
                 state, run, outcome.reason, outcome.message, self.now, magnitudes=outcome.magnitudes
             )
         if run.state.phase is Phase.REVEAL:
-            return transitions.open_vector(state, run, self.now)
+            return transitions.open_vector(
+                state, run, self.now, has_slow_downloads=job.has_slow_downloads
+            )
         survivors = [run.context.sample[item] for item in list_positions(run.committed)]
         self.opened_sets.append(frozenset(survivors))
         if self.failed_publication_count:

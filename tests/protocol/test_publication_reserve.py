@@ -5,8 +5,10 @@ from msgspec.structs import replace
 
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.publication_reserve import get_extra_reserve_seconds
+from secagg.protocol.rounds.state import SUM_CONFIRM_PHASES, SUM_REVEAL_PHASES
 from secagg.protocol.vector.decoding import DecodedVersion
 from tests.protocol.membership_fixtures import Membership
+from tests.protocol.memory_cluster import MemoryCluster
 from tests.protocol.memory_run import MemoryCoordinator, propose_publication, unmask_sum
 
 
@@ -26,6 +28,27 @@ def test_reserve_follows_the_median_duration(durations, expected_seconds):
     seconds = get_extra_reserve_seconds(replace(state, publication_seconds=durations))
 
     assert seconds == pytest.approx(expected_seconds)
+
+
+def test_first_reserve_grows_with_the_sample():
+    state = replace(MemoryCoordinator(Membership(5, 3)).state, attempt=None)
+
+    assert get_extra_reserve_seconds(state, 600) == 0
+    assert get_extra_reserve_seconds(state, 12_000) >= 30
+
+
+@pytest.mark.parametrize("forces_early_plan", [False, True], ids=["measured", "early"])
+def test_hung_trainer_is_awaited_only_while_slow_small_sums_still_fit(forces_early_plan):
+    cluster = MemoryCluster(Membership(5, 3))
+
+    def delay_small_sums(phase):
+        cluster.now += 9 * (phase in (*SUM_CONFIRM_PHASES.values(), *SUM_REVEAL_PHASES.values()))
+
+    cluster.on_phase = delay_small_sums
+    cluster.run_round()
+    cluster.training_seconds, cluster.forces_early_plan = {0: 10**4}, forces_early_plan
+
+    assert cluster.run_attempt().version == 2
 
 
 def test_slow_publication_fits_after_the_next_extended_upload_deadline():

@@ -7,6 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from secagg.errors import SecaggError
+from secagg.protocol.manifest import ServerStep
 from secagg.protocol.vector.delta import apply_delta
 from secagg.protocol.vector.server_step import derive_average
 from secagg.site.training import TrainResult
@@ -104,16 +105,29 @@ def test_terms_that_cancel_leave_the_average_derivable(dtype):
     assert_average_is_derivable(aggregation, version, 1e-5)
 
 
-def test_average_is_refused_if_the_step_exceeded_the_dtype():
+@pytest.mark.parametrize(
+    ("previous_value", "value", "rate"), [(None, 36_000.0, 10.0), (-60_000.0, 31_000.0, 1.0)]
+)
+def test_tensor_whose_step_could_exceed_the_dtype_is_the_plain_average(previous_value, value, rate):
     base = {"w": np.array([-1.0, 30_000.0], np.float16)}
-    results = [TrainResult({"w": np.array([-1.0, 36_000.0], np.float16)}, 10)] * 4
-    aggregation = create_aggregation(base, None, results, 10.0)
+    previous = previous_value and {"w": np.array([-1.0, previous_value], np.float16)}
+    results = [TrainResult({"w": np.array([-1.0, value], np.float16)}, 10)] * 4
+    aggregation = create_aggregation(base, previous, results, rate)
 
     version = aggregation.aggregate()
 
-    assert version.model.get_values(0)[1] == np.finfo(np.float16).max
+    np.testing.assert_array_equal(version.model.get_values(0), results[0].model["w"])
+    assert_average_is_derivable(aggregation, version, 1e-5)
+
+
+def test_average_of_a_saturated_version_of_an_earlier_release_is_refused():
+    base, model = (
+        create_model({"w": np.array([-1.0, value], np.float16)}) for value in (30_000, 65_504)
+    )
+    step = ServerStep(learning_rate=10.0, momentum=0.0, tensors=b"\x01")
+
     with pytest.raises(SecaggError, match="'w' to the limit of its dtype"):
-        derive_average(version.server_step, version.model, aggregation.base, None)
+        derive_average(step, model, base, None)
 
 
 def test_unchanged_value_at_the_limit_of_the_dtype_leaves_the_average_derivable():
@@ -125,6 +139,7 @@ def test_unchanged_value_at_the_limit_of_the_dtype_leaves_the_average_derivable(
 
     average = derive_average(version.server_step, version.model, aggregation.base, None)
     np.testing.assert_allclose(average["w"], [-65_504.0, 3.0], atol=1e-2)
+    assert version.model.get_values(0)[1] == pytest.approx(4.0, abs=1e-2)
 
 
 def test_step_without_a_previous_version_has_no_momentum():

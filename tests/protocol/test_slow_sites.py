@@ -12,9 +12,11 @@ from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.state import Phase
+from secagg.protocol.rounds.view import StateView
 from secagg.protocol.wire import pack_indexes
 from tests.faults.test_leader_deadlines import LATE_SITE, Round
 from tests.protocol.membership_fixtures import get_membership
+from tests.protocol.memory_cluster import MemoryCluster
 from tests.protocol.memory_run import MemoryCoordinator
 from tests.protocol.test_pacing import PACING
 
@@ -109,6 +111,19 @@ def test_only_a_live_slow_site_makes_the_delta_coarse(is_live):
         leader.receive_message(index, answer)
 
     assert leader.plan_step(1.0).has_slow_downloads is is_live
+
+
+@pytest.mark.parametrize("phase", [Phase.UPLOAD, Phase.CONFIRM, Phase.REVEAL, Phase.PUBLISH])
+def test_successor_keeps_the_tolerance_of_a_slow_site_that_has_left(monkeypatch, phase):
+    monkeypatch.setattr(StateView, "pacing", COLD_PACING)
+    cluster = MemoryCluster(get_membership(SITE_COUNT, 3))
+    cluster.leader.receive_message(SLOW_SITE, Report(download_rate=SLOW_RATE))
+    cluster.vanishes_at = {SLOW_SITE: Phase.UPLOAD}
+    cluster.on_phase = lambda item: cluster.replace_leader() if item is phase else None
+
+    cluster.run_attempt()
+
+    assert [job.has_slow_downloads for job in cluster.unmask_jobs] == [True, True]
 
 
 def run_upload(size, get_rate, peak_rate):

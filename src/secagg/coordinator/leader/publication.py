@@ -129,7 +129,9 @@ class Publication:
         if not opens_vector:
             self._decoder = decoder
             self._sum.start_pairwise_removal()
-            return lambda leader, now: transitions.open_vector(leader.view.state, self.run, now)
+            return lambda leader, now: transitions.open_vector(
+                leader.view.state, self.run, now, has_slow_downloads=job.has_slow_downloads
+            )
         await self._enter_step(run, "decode")
         return await self._build_version(job, decoder, secrets)
 

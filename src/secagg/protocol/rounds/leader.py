@@ -23,6 +23,7 @@ from secagg.protocol.rounds.phases.upload import UploadPlanner
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.scheduling import Scheduler
 from secagg.protocol.rounds.site_processes import SiteProcesses
+from secagg.protocol.rounds.slow_downloads import record_slow_downloads
 from secagg.protocol.rounds.state import Checkpoint, Phase
 from secagg.protocol.rounds.state_size import describe_oversized_change
 from secagg.protocol.rounds.transitions import Proposal, commit_checkpoint
@@ -174,7 +175,9 @@ class Leader:
         is_timely = now < run.attempt.deadline and not self._was_stalled(now)
         if is_timely and isinstance(self.planner, UploadPlanner):
             freeze = self.planner.plan_early_freeze(view.state, run, now)
-        return freeze or Proposal(view.state), refusals
+        if freeze is None:
+            return Proposal(view.state), refusals
+        return record_slow_downloads(freeze, view, self.presence, now), refusals
 
     def plan_step(self, now: float) -> Proposal | UnmaskJob | None:
         if self._was_stalled(now):
@@ -185,4 +188,7 @@ class Leader:
         if now >= self.planner.collection.view.attempt.deadline:
             return self.planner.abort_for_deadline(self.view, now)
         self.planner.collection.exclude_spent_sites()
-        return self.planner.plan_step(self.view, now)
+        step = self.planner.plan_step(self.view, now)
+        if isinstance(step, Proposal):
+            return record_slow_downloads(step, self.view, self.presence, now)
+        return step

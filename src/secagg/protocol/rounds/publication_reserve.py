@@ -8,13 +8,26 @@ import statistics
 
 from msgspec.structs import replace
 
-from secagg.protocol.rounds.state import ClusterState, Phase, Run
+from secagg.protocol.rounds.state import (
+    SUM_CONFIRM_PHASES,
+    SUM_REVEAL_PHASES,
+    Attempt,
+    ClusterState,
+    Phase,
+    Run,
+)
 
 _MEASUREMENT_COUNT = 3
 """Their median ignores one publication that a failover has delayed."""
 _RESERVE_FACTOR = 2.5
 """Half of the reserve may go to late uploads. The other half must outlast a publication."""
 _MAX_RESERVE_FRACTION = 1 / 3
+_SECONDS_PER_SITE, _UNMASKING_RATE = 1 / 500, 12e9
+"""The rate is in bytes of the model a second. They give 5 s for the main job, and 16 s for 6,000
+sites with 2M parameters, which have taken 2 s and 7 to 23 s on one machine."""
+_SMALL_SUM_PHASES = (*SUM_CONFIRM_PHASES.values(), *SUM_REVEAL_PHASES.values())
+_FAILOVER_SLOWDOWN = 2.0
+"""Of the phases after the last report, while the remaining replicas carry the whole load."""
 
 
 def record_publication(state: ClusterState, run: Run, now: float) -> ClusterState:
@@ -26,13 +39,34 @@ def record_publication(state: ClusterState, run: Run, now: float) -> ClusterStat
     return replace(state, publication_seconds=durations)
 
 
-def get_extra_reserve_seconds(state: ClusterState) -> float:
+def _predict_publication_seconds(state: ClusterState, sample_size: int) -> float:
+    """Until one is measured, the duration follows from the secrets and the masks of the sample."""
+    if state.publication_seconds:
+        return statistics.median_low(state.publication_seconds)
+    return sample_size * (_SECONDS_PER_SITE + state.base_manifest.model.size / _UNMASKING_RATE)
+
+
+def get_latest_report_time(state: ClusterState, attempt: Attempt, sample_size: int) -> float:
+    """Return until when a report leaves time for the small sums and the publication.
+
+    No trainer that keeps the deadline of its `KeysRequest` is later.
+    """
+    phase_seconds = state.last_attempt.phase_seconds if state.last_attempt else {}
+    seconds = sum(phase_seconds.get(phase, 0.0) for phase in _SMALL_SUM_PHASES)
+    seconds += _predict_publication_seconds(state, sample_size)
+    return max(
+        attempt.deadline - _FAILOVER_SLOWDOWN * seconds,
+        attempt.upload_deadline - attempt.settings.liveness_timeout_seconds,
+    )
+
+
+def get_extra_reserve_seconds(state: ClusterState, sample_size: int = 0) -> float:
     """Return how much earlier than in its settings the open or next upload window ends."""
     if state.attempt is not None:
         return state.attempt.extra_reserve_seconds
     settings = state.settings
     reserve_seconds = min(
-        _RESERVE_FACTOR * statistics.median_low(state.publication_seconds or [0.0]),
+        _RESERVE_FACTOR * _predict_publication_seconds(state, sample_size),
         _MAX_RESERVE_FRACTION * settings.round_seconds,
     )
     return max(0.0, reserve_seconds - (settings.round_seconds - settings.upload_window_seconds))

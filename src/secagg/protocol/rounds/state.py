@@ -167,6 +167,8 @@ class Run(Document, frozen=True, kw_only=True):
     has_extended_uploads: bool = False
     """Whether the wait for trainers has moved the end of the upload phase to
     `Attempt.extended_upload_deadline`."""
+    has_slow_downloads: bool = False
+    """Whether the version's delta is coarse; see `slow_downloads`."""
     checkpoints: tuple[Checkpoint, ...] = ()
     """The committed partial sums. No two have a member in common, and their union is the survivor
     set."""

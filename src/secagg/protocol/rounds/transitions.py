@@ -148,7 +148,7 @@ def open_attempt(
         roster=state.roster,
         signed_incarnation=state.signed_incarnation,
         run=Run(descriptor=encode(descriptor), phase_start_times={Phase.KEYS: now}),
-        extra_reserve_seconds=get_extra_reserve_seconds(state),
+        extra_reserve_seconds=get_extra_reserve_seconds(state, len(sample)),
     )
     slot_at, period = state.slot_at, state.settings.round_seconds
     if slot_at is None or state.settings.back_to_back:
@@ -442,9 +442,12 @@ def certify_survivors(
     return Proposal(_enter_phase(state, view, Phase.REVEAL, now, certificate=certificate))
 
 
-def open_vector(state: ClusterState, view: RunView, now: float) -> Proposal:
+def open_vector(
+    state: ClusterState, view: RunView, now: float, *, has_slow_downloads: bool = False
+) -> Proposal:
     """The trailer showed no reason to keep the vector masked."""
-    return Proposal(_enter_phase(state, view, Phase.PUBLISH, now))
+    state = _enter_phase(state, view, Phase.PUBLISH, now, has_slow_downloads=has_slow_downloads)
+    return Proposal(state)
 
 
 def encode_evidence(view: RunView) -> bytes:

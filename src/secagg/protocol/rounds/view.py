@@ -279,7 +279,7 @@ class StateView:
         )
         if last_upload := state.last_upload:
             pacing = pacing.include_wide_tensors(*last_upload.byte_counts)
-        return pacing.shorten_window(get_extra_reserve_seconds(state))
+        return pacing.shorten_window(get_extra_reserve_seconds(state, self.policy.sample_size))
 
     @cached_property
     def report_size_error(self) -> str | None:

@@ -29,6 +29,8 @@ from secagg.protocol.vector.trailer import MAGNITUDE_UNCERTAINTY, Totals
 
 _FLOAT64_ERROR = 2.0**-49
 """Relative to the magnitude: the arithmetic of sites and decoder, visible in a wide tensor."""
+_MAX_EXACT_INTEGER = 2.0**36
+"""Below this, float64 holds a site's integer plus its rounding offset, of 17 fraction bits."""
 
 
 @dataclass(frozen=True)
@@ -123,7 +125,7 @@ class _Budget:
             return TensorRounding()
         count, max_magnitude = self.totals.sample_count, magnitude * MAGNITUDE_UNCERTAINTY
         step = self.upload_format.encoding.steps[index]
-        if tensor.is_integer and step == 1 and max_magnitude * count * _FLOAT64_ERROR < 1:
+        if tensor.is_integer and step == 1 and max_magnitude * count < _MAX_EXACT_INTEGER:
             return TensorRounding(1.0)
         is_large = index not in self.small_indexes
         has_coarse_delta = self.has_slow_downloads and is_large

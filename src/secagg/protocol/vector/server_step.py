@@ -58,6 +58,7 @@ class ServerOptimizer:
             and rounding.tensors[index].delta_step
             and _BOTH_SIGNS in totals.signs[index]
             and _has_both_signs(base.get_values(index))
+            and not self._may_saturate(index, policy, totals, rounding.tensors[index])
         )
         self.step = ServerStep(
             learning_rate=policy.server_learning_rate,
@@ -69,6 +70,27 @@ class ServerOptimizer:
             for index, item in enumerate(rounding.tensors)
         )
         self.rounding = replace(rounding, tensors=tensors)
+
+    def _may_saturate(
+        self, index: int, policy: Policy, totals: Totals, rounding: TensorRounding
+    ) -> bool:
+        """Whether the step could take a value to the limit of its dtype, losing the average."""
+        tensor, base, previous = self._base.tensors[index], self._base, self._previous
+        limits, momentum = tensor.float_limits, policy.server_momentum
+        max_value = float(limits.max) * (1 - 2 * float(limits.eps))
+        max_mean = totals.magnitudes[index] * MAGNITUDE_UNCERTAINTY + rounding.error_bound
+        max_change = policy.server_learning_rate * max_mean
+        largest = base.magnitude_ranges[index][1]
+        max_term = momentum * (largest + previous.magnitude_ranges[index][1]) if previous else 0.0
+        if largest + max_term + max_change < max_value:
+            return False
+        values = base.get_values(index).astype(np.float64)
+        # A value whose last place exceeds the change keeps its bytes, as in an attention mask.
+        can_change = np.abs(values) * (float(limits.eps) / 8) <= max_change
+        with np.errstate(over="ignore"):
+            if previous:
+                values += momentum * (values - previous.get_values(index).astype(np.float64))
+            return bool((np.abs(values[can_change]) + max_change >= max_value).any())
 
     def _scale_rounding(self, index: int, item: TensorRounding, totals: Totals) -> TensorRounding:
         """The grid grows with the learning rate, so the derived average keeps its error bound."""

@@ -19,6 +19,7 @@ from secagg.protocol.rounds.plans import (
     widen_early_plan,
 )
 from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.publication_reserve import get_latest_report_time
 from secagg.protocol.rounds.report_timing import ReportTiming
 from secagg.protocol.rounds.reporter_selection import ReporterSelection
 from secagg.protocol.rounds.state import ClusterState
@@ -50,6 +51,7 @@ class ReportPlanner(PhasePlanner):
         self._generator = generator
         self._sufficient_since: float | None = None
         """When the reporters became enough for a version."""
+        self._latest_report_time: float | None = None
         self._refused_inputs: object = None
         """Those of the last selection that found no set, which every step would repeat."""
         self._report_times: dict[int, float] = {}
@@ -130,6 +132,8 @@ class ReportPlanner(PhasePlanner):
             return True
         if self._awaited_sites is not None:
             return index in self._awaited_sites and now < attempt.report_deadline
+        if now >= self._get_latest_report_time(timing):
+            return False
         deadline = attempt.report_deadline
         if index not in unpack_indexes(timing.view.state.retry.timed_out_sites):
             site_deadline = timing.get_site_deadline(position)
@@ -143,6 +147,12 @@ class ReportPlanner(PhasePlanner):
             now < (deadline + attempt.upload_deadline) / 2
             and self._presence.was_failing_over(index, now)
         )
+
+    def _get_latest_report_time(self, timing: ReportTiming) -> float:
+        if self._latest_report_time is None:
+            state, run = timing.view.state, timing.run
+            self._latest_report_time = get_latest_report_time(state, run.attempt, run.context.size)
+        return self._latest_report_time
 
     def _plan_early(
         self, timing: ReportTiming, training_start_times: dict[int, float]

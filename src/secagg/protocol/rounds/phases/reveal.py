@@ -5,9 +5,9 @@ from secagg.protocol.operations import AbortReason
 from secagg.protocol.rounds.phases.committee import CommitteePlanner
 from secagg.protocol.rounds.phases.planner import UnmaskJob
 from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.slow_downloads import has_slow_downloads
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import RunView, StateView
-from secagg.protocol.wire import list_positions
 
 
 class RevealPlanner(CommitteePlanner):
@@ -33,14 +33,11 @@ class RevealPlanner(CommitteePlanner):
             return self._abort_for_bad_shares(view, now)
         self._job_reveal_count = len(self.collection.answers)
         reveals = self._select_member_answers(RevealAnswer)
-        # The presence also keeps the reports of sites that stopped long ago.
-        live_sites = {run.context.sample[item] for item in list_positions(run.key_holders)}
-        live_sites |= view.next_sample & self._presence.list_available_sites(now)
         return UnmaskJob(
             view,
             run,
             {index: answer.shares for index, answer in reveals.items()},
-            view.pacing.has_slow_links(map(self._presence.get_report, live_sites)),
+            has_slow_downloads(view, run, self._presence, now),
         )
 
     def _abort_for_bad_shares(self, view: StateView, now: float) -> Proposal | None:

@@ -1,0 +1,10 @@
+# PROM-94: a late report or upload left too little time to publish
+
+- **Found by:** A run on separate machines (K60), and a run of 6,000 sites on an overloaded machine.
+- **Symptom:** A report was awaited until 15 s before the deadline, and the small sums and the publication took longer. A first attempt awaited uploads until 292 s of 300, and aborted in `reveal`.
+- **Cause:** The reserve allowed only for the publication, and had no estimate before the first one.
+- **Fix:** No report is awaited beyond twice the last attempt's small sums and publication before the deadline, unless its trainer's own deadline is later. Until a publication is measured, the sample's and the model's sizes give its duration.
+  Counting the small sums in the reserve was rejected, because it would shorten the upload window of every round between regions by about 20 s.
+- **Cost:** The first attempt of 6,000 sites with 2M parameters has a window of 260 s instead of 285 s. The main job's is unchanged.
+- **Not done:** The first estimate ignores the distance between replicas. Neither run was repeated at its full size.
+- **Tests:** `test_hung_trainer_is_awaited_only_while_slow_small_sums_still_fit`, `test_first_reserve_grows_with_the_sample`.
