@@ -56,4 +56,6 @@ so w bits serve a range of scales of 2^(w - 20) and no more. Counting the long t
 ## Wrong guesses
 
 - Wider margins were expected to be free for every tensor. A nonnegative one near zero needs 58 to 62 of the 62 bits that a sum can have, so more range made its step too coarse even for unchanged updates. `keep_precision` prevents that.
+- A measured plan beside a hung trainer seemed as safe as an early one. But its reports are volatile until the upload deadline, and a successor that took over just then aborted at once, in 3 of 12 simulations.
+  It now collects them again, and a phase that starts after that deadline gets half of the remaining time.
 - A nonnegative base was taken as a sign of a nonnegative tensor. An initial model of zeros then tripled the uploads of its first retry. The forecast now remembers which tensors all sites have returned as nonnegative.

@@ -193,6 +193,22 @@ def test_hung_trainer_on_fast_links_costs_no_attempt_when_the_updates_jump():
     assert list_outcomes(world) == [(None, False)] * 3
 
 
+@pytest.mark.parametrize("seconds", [51, 52, 53, 53.5, 53.9, 54])
+def test_leader_that_is_lost_while_a_hung_trainer_is_awaited_costs_no_attempt(seconds):
+    training_seconds = {}
+    with open_mixed_world(training_seconds) as world:
+        world.checker.faulty_sites, world.checker.allowed_abort_reasons = {LONG_TRAINER}, set()
+        world.sites[SLOW_SITE].uplink.bytes_per_second = world.sites[1].uplink.bytes_per_second
+        world.wait_for_version(1, 200)
+        training_seconds[LONG_TRAINER] = 10**4
+        assert world.run_for(60, lambda: world.phase == "keys")
+        world.run_for(seconds)
+        world.leader.lose_power()
+        world.wait_for_version(2, 60)
+
+    assert list_outcomes(world) == [(None, False)] * 2
+
+
 @pytest.mark.parametrize("training_seconds", [29, 31])
 def test_upload_that_a_trainer_delays_a_little_gets_the_extension_instead_of_a_deferral(
     training_seconds,

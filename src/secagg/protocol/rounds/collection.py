@@ -56,6 +56,10 @@ class PhaseCollection:
         self._staged_by_link: dict[str, set[int]] = {}
         self._late_since: dict[int, float] = {}
         self._paced_at = float("-inf")
+        # A new leader collects the reports of a measured plan again, but committed uploads stay.
+        is_repeated = view.state.phase is not Phase.UPLOAD and not view.is_early
+        started_at = now if is_repeated else view.state.phase_started_at
+        self.extended_deadline = view.attempt.get_extended_deadline(started_at)
         self.common_upload_deadline = self._select_common_upload_deadline()
         """The result of `get_upload_deadline` for every site that no failover has delayed."""
         self.expected_upload_end = view.attempt.upload_deadline
@@ -84,7 +88,7 @@ class PhaseCollection:
         if view.state.phase is Phase.UPLOAD and (
             view.state.has_extended_uploads or view.context.find_survivor_error(view.committed)
         ):
-            return view.attempt.extended_upload_deadline
+            return self.extended_deadline
         return view.attempt.upload_deadline
 
     def get_upload_deadline(self, position: int) -> float:
@@ -96,7 +100,7 @@ class PhaseCollection:
         """
         view = self.view
         if self._presence.was_failing_over(view.context.sample[position], view.attempt.opened_at):
-            return view.attempt.extended_upload_deadline
+            return self.extended_deadline
         return self.common_upload_deadline
 
     def update_view(self, view: RunView, now: float) -> None:

@@ -225,7 +225,11 @@ class Attempt(Document, frozen=True, kw_only=True):
     @property
     def extended_upload_deadline(self) -> float:
         """Half of the publication's reserve may go to uploads that others have delayed."""
-        return (self.upload_deadline + self.deadline) / 2
+        return self.get_extended_deadline(self.upload_deadline)
+
+    def get_extended_deadline(self, started_at: float) -> float:
+        """A phase that starts after the upload deadline still gets half of the remaining time."""
+        return (max(started_at, self.upload_deadline) + self.deadline) / 2
 
     @property
     def deadline(self) -> float:

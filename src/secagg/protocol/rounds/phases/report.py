@@ -124,6 +124,8 @@ class ReportPlanner(PhasePlanner):
     def _is_due(self, position: int, timing: ReportTiming) -> bool:
         run, now = self.collection.view, timing.now
         attempt, index = run.attempt, run.context.sample[position]
+        if self._is_collecting_again(now) and self._presence.was_failing_over(index, now):
+            return True
         if self._sufficient_since is None:
             return now < attempt.upload_deadline
         # Trainers that all overrun finish at about the same time, so the last get a grace.
@@ -147,6 +149,13 @@ class ReportPlanner(PhasePlanner):
             now < (deadline + attempt.upload_deadline) / 2
             and self._presence.was_failing_over(index, now)
         )
+
+    def _is_collecting_again(self, now: float) -> bool:
+        """Whether sites may still be repeating the reports that a lost leader held."""
+        collection, run = self.collection, self.collection.view
+        end = collection.started_at + run.attempt.settings.liveness_timeout_seconds
+        is_takeover = not self._has_seen_all_reports and not run.is_early
+        return is_takeover and now < min(end, collection.extended_deadline)
 
     def _get_latest_report_time(self, timing: ReportTiming) -> float:
         if self._latest_report_time is None:
@@ -230,7 +239,7 @@ class ReportPlanner(PhasePlanner):
                 continue
             state = self._record_timing(timing)
             exclusions = collection.list_exclusions(now) | absent
-            deadline = run.attempt.extended_upload_deadline
+            deadline = run.attempt.get_extended_deadline(now)
             late_positions = self._list_delayed_uploads(timing, left_out, deadline)
             if late_positions and self._awaited_sites is None:
                 message = abort_messages.describe_deferral(run.context, late_positions)
