@@ -18,7 +18,7 @@ from numpy.typing import ArrayLike, NDArray
 from secagg.configuration import read_text_file
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.vector.model import DTYPE_NAMES, Model
-from secagg.storage.files import write_durably
+from secagg.storage.files import open_replacement
 
 _INDEX_PATTERN = "*.safetensors.index*.json"
 """A variant, such as fp16, has its name before the last suffix."""
@@ -40,7 +40,9 @@ def save_model(arrays: Mapping[str, ArrayLike], path: str | os.PathLike[str]) ->
             f"arrays has type {type(arrays).__name__}, expected a mapping of tensor names to "
             "arrays; for a torch.nn.Module, use secagg.adapters.pytorch.save_model"
         )
-    write_durably(Path(path), _serialize_arrays(arrays), mode=0o644)
+    data = _serialize_arrays(arrays)
+    with open_replacement(Path(path)) as file:
+        file.write(data)
 
 
 def _serialize_arrays(arrays: Mapping[str, ArrayLike]) -> bytes:

@@ -17,7 +17,7 @@ import ml_dtypes
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from safetensors.torch import load_file, save_file
+from safetensors.torch import load_file, save
 
 from secagg.adapters.pytorch_entries import ModuleEntries
 from secagg.adapters.pytorch_frozen import FrozenChecksums, select_frozen_names
@@ -37,6 +37,7 @@ from secagg.site.training import (
     Trainer,
     TrainResult,
 )
+from secagg.storage.files import open_replacement
 
 ModuleT = TypeVar("ModuleT", bound=torch.nn.Module)
 FitResult = int | tuple[int, Mapping[str, float]]
@@ -125,7 +126,8 @@ def save_model(
         for name, *_ in entries.federated_groups
     }
     frozen_names = select_frozen_names(module, entries, frozen)
-    save_file(tensors, os.fspath(path), {FROZEN_NAMES_KEY: json.dumps(sorted(frozen_names))})
+    with open_replacement(Path(path)) as file:
+        file.write(save(tensors, {FROZEN_NAMES_KEY: json.dumps(sorted(frozen_names))}))
 
 
 def load_model(

@@ -149,7 +149,7 @@ def _report_result(result: "TaskResult", output: Path | None, as_json: bool) -> 
     import json
 
     from secagg.administration.queries.tasks import format_task_id
-    from secagg.storage.files import write_durably
+    from secagg.storage.files import open_replacement
 
     arrays, deviations = result.sums, result.noise_deviations
     document = _describe_record(result.record) | {
@@ -161,7 +161,8 @@ def _report_result(result: "TaskResult", output: Path | None, as_json: bool) -> 
     text = json.dumps(document, indent=2)  # Unlike `print_json`, it keeps integers of any size.
     if output is not None:
         data = _encode_arrays(arrays) if output.suffix == ".npz" else f"{text}\n".encode()
-        write_durably(output, data)
+        with open_replacement(output) as file:
+            file.write(data)
     if as_json:
         print(text, flush=True)
         return

@@ -4,10 +4,14 @@ import contextlib
 import ctypes
 import fcntl
 import os
+import secrets
+import shutil
+import stat
 import struct
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from secagg.errors import ConfigurationError
 from secagg.protocol.wire import BytesLike, compute_digest
@@ -119,6 +123,41 @@ def write_durably(path: Path, data: BytesLike, mode: int = 0o600) -> None:
         Path(temporary_name).unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+@contextlib.contextmanager
+def open_replacement(path: Path) -> Iterator[BinaryIO]:
+    """Like `open(path, "wb")`, but `path` changes atomically and durably when the block ends.
+
+    A new file follows the umask. An existing one keeps its permissions, and its owner if possible.
+    """
+    path = Path(os.path.realpath(path))
+    previous = path.stat() if path.exists() else None
+    temporary_path = path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
+    flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+    descriptor = os.open(temporary_path, flags, 0o600 if previous else 0o666)
+    try:
+        with open(descriptor, "wb") as file:
+            if previous:
+                _copy_permissions(path, previous, temporary_path)
+            yield file
+            file.flush()
+            os.fsync(descriptor)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    sync_directory(path.parent)
+
+
+def _copy_permissions(source: Path, status: os.stat_result, target: Path) -> None:
+    for user_id, group_id in ((-1, status.st_gid), (status.st_uid, -1)):
+        with contextlib.suppress(OSError):
+            os.chown(target, user_id, group_id)
+    with contextlib.suppress(FileNotFoundError):
+        if target.stat().st_gid == status.st_gid:
+            shutil.copystat(source, target)  # This includes the access control list.
+        else:  # The bits of the group would apply to other users.
+            target.chmod(stat.S_IMODE(status.st_mode) & ~stat.S_IRWXG)
 
 
 def write_state_file(path: Path, data: bytes, mode: int = 0o600) -> None:
