@@ -104,3 +104,33 @@ def test_deposed_leader_confirms_nothing_even_if_its_store_serves_stale_reads(mo
                 return await client.get_audit_log()
 
         assert world.call_client(read_audit_log) is None
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_command_whose_reply_is_lost_takes_effect_once(monkeypatch, has_failover):
+    """Its copy arrives after another operator's command, which it must not undo."""
+
+    async def lose_first_reply(client):
+        send_request = client._client.request
+
+        async def send_and_fail(endpoint, method, path, **options):
+            body = await send_request(endpoint, method, path, **options)
+            if path != "/v1/commands":
+                return body
+            monkeypatch.setattr(client._client, "request", send_request)
+            await client.change_tag("production", 1)
+            if has_failover:
+                world.scheduler.call_later(0.0, faults.crash, world, world.leader, FOREVER_SECONDS)
+            raise UnavailableError("the reply is lost")
+
+        monkeypatch.setattr(client._client, "request", send_and_fail)
+        await client.change_tag("production", 0)
+        return await client.get_audit_log(), await client.list_tags()
+
+    with open_running_world() as world:
+        allow_round_failures(world)
+
+        audit_log, tags = world.call_client(lose_first_reply)
+
+        assert [record.values["version"] for record in audit_log.records] == [0, 1]
+        assert tags["production"].version == 1

@@ -3,6 +3,8 @@
 import asyncio
 import functools
 import logging
+import re
+import secrets
 from collections.abc import Awaitable, Callable, Iterable
 from operator import methodcaller
 from typing import Any, NoReturn, cast
@@ -19,6 +21,7 @@ from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.identity.certificates import parse_subject
 from secagg.identity.revocations import RevocationSet
 from secagg.identity.server_tls import ServerCredentials
+from secagg.protocol.operations import COMMAND_ID_BYTES
 from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
 from secagg.storage.blobs import PIECE_BYTES, BlobReader
 from secagg.storage.store import StoreDamageError
@@ -158,6 +161,15 @@ def parse_digest(request: web.Request, name: str) -> bytes:
     if len(digest) != DIGEST_BYTES:
         raise RequestError(ErrorCode.BAD_REQUEST, f"{name} must be {DIGEST_BYTES} bytes in hex")
     return digest
+
+
+def parse_command_id(request: web.Request) -> bytes:
+    """A command without the parameter `id` gets a new one."""
+    if (text := request.query.get("id")) is None:
+        return secrets.token_bytes(COMMAND_ID_BYTES)
+    if not re.fullmatch(f"[0-9a-f]{{{2 * COMMAND_ID_BYTES}}}", text):
+        raise RequestError(ErrorCode.BAD_REQUEST, f"id must be {COMMAND_ID_BYTES} bytes in hex")
+    return bytes.fromhex(text)
 
 
 def parse_range(request: web.Request, size: int) -> tuple[int, int]:

@@ -12,6 +12,7 @@ from secagg.protocol.tasks.records import TaskStatus
 from secagg.protocol.verdict import Problem
 from secagg.protocol.wire import Document
 
+COMMAND_ID_BYTES = 16
 MAX_COMMAND_BYTES = 32 * 2**20
 MAX_DOCUMENT_BYTES = MAX_COMMAND_BYTES - 2**20
 """Of a roster or a list of renewals, which a command carries beside smaller documents."""

@@ -41,6 +41,7 @@ from secagg.protocol.manifest import Evidence, Manifest, get_frozen_path
 from secagg.protocol.membership import Roster, verify_roster
 from secagg.protocol.messages import Credentials, Endpoint
 from secagg.protocol.operations import (
+    COMMAND_ID_BYTES,
     AttemptRecord,
     AuditPage,
     AuditRecord,
@@ -54,7 +55,7 @@ from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.tags import Tag, TagList, describe_unknown_tag, parse_tag_name
 from secagg.protocol.vector.model import MAX_HEADER_BYTES, Model, get_header_size
-from secagg.storage.files import TEMPORARY_SUFFIX, sync_directory
+from secagg.storage.files import open_replacement
 from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
 from secagg.transport.client import (
     MAX_RESPONSE_BYTES,
@@ -614,8 +615,10 @@ class ClusterClient:
     async def send_command(self, command: OperatorCommand) -> None:
         """Send `command` to one replica at a time, and only to one that has just answered.
 
-        The leader refuses a copy that arrives after a later command; see `Command.token`.
+        The leader refuses a copy that arrives after a later command; see `Command.token`. It
+        recognizes a copy of a committed command by its ID, and only confirms that again.
         """
+        params = {"id": secrets.token_hex(COMMAND_ID_BYTES)}
         deadline = asyncio.get_running_loop().time() + self.timeout_seconds
         while True:
             status = await self.get_status()
@@ -624,6 +627,7 @@ class ClusterClient:
                     self._endpoints[0],
                     "POST",
                     "/v1/commands",
+                    params=params,
                     body=wire.encode(replace(command, token=status.command_token)),
                     timeout_seconds=self.timeout_seconds,
                 )
@@ -712,16 +716,8 @@ class ClusterClient:
             raise ConfigurationError(
                 f"output={output_path} is invalid: expected a file in an existing directory"
             )
-        temporary_path = output_path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
-        try:
-            with temporary_path.open("xb") as file:
-                await self._write_model(manifest, file, report_progress)
-                file.flush()
-                os.fsync(file.fileno())
-            temporary_path.replace(output_path)
-        finally:
-            temporary_path.unlink(missing_ok=True)
-        sync_directory(output_path.parent)
+        with open_replacement(output_path) as file:
+            await self._write_model(manifest, file, report_progress)
 
     async def _write_model(
         self, manifest: Manifest, file: IO[bytes], report_progress: ProgressCallback

@@ -33,7 +33,7 @@ from secagg.protocol.operations import (
     CreateJob,
     OperatorCommand,
 )
-from secagg.protocol.rounds.audit import add_audit_record
+from secagg.protocol.rounds.audit import add_audit_record, add_command_id, get_command_key
 from secagg.protocol.rounds.commands import apply_command, change_base, require_unrevoked_key
 from secagg.protocol.rounds.job_list import create_job, require_job_capacity
 from secagg.protocol.rounds.joint_draw import JointDraw
@@ -105,8 +105,11 @@ class Driver:
         self.failing_organizations = FailingOrganizations()
 
     async def execute_command(
-        self, command: OperatorCommand, operator: str, key_fingerprint: str
+        self, command: OperatorCommand, command_id: bytes, operator: str, key_fingerprint: str
     ) -> None:
+        """A repeated command succeeds without an effect, because its first reply may be lost."""
+        if self._store.ledger.has_record(command_key := get_command_key(command_id)):
+            return
         self._require_job_capacity(command)  # Before a model is copied.
         if isinstance(command, ChangeBase):
             await prepare_base(
@@ -119,6 +122,8 @@ class Driver:
             await self._services.blobs.verify_blob(self.leader.view.state.base_manifest.model)
 
         def propose_command(view: StateView) -> Proposal | None:
+            if self._store.ledger.has_record(command_key):
+                return None
             require_unrevoked_key(view, key_fingerprint)
             if command.token != self._store.command_token:
                 raise UnavailableError("another command or a new leader preceded this command")
@@ -135,7 +140,7 @@ class Driver:
             if proposal is None:
                 return None
             return add_audit_record(
-                proposal,
+                add_command_id(proposal, command_id),
                 view,
                 command,
                 operator,

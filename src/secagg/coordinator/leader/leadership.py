@@ -23,7 +23,7 @@ from secagg.concurrency import (
     wait_until_cancelled,
 )
 from secagg.coordinator.archive.votes import VOTE_PATH
-from secagg.coordinator.http import create_response, parse_integer, read_body
+from secagg.coordinator.http import create_response, parse_command_id, parse_integer, read_body
 from secagg.coordinator.job_routes import add_job_paths, parse_job_name
 from secagg.coordinator.job_tasks import run_for_each_job
 from secagg.coordinator.leader.aggregators import AggregatorRegistry
@@ -235,7 +235,7 @@ class Leadership:
     async def execute_command(self, request: web.Request) -> web.Response:
         command = decode(await read_body(request, MAX_COMMAND_BYTES), OperatorCommand)
         await self._get_driver(parse_job_name(request)).execute_command(
-            command, request.query["operator"], request.query["key"]
+            command, parse_command_id(request), request.query["operator"], request.query["key"]
         )
         return create_response(None)
 

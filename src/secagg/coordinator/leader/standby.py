@@ -34,11 +34,11 @@ class StandbyDriver(Driver):
     """
 
     async def execute_command(
-        self, command: OperatorCommand, operator: str, key_fingerprint: str
+        self, command: OperatorCommand, command_id: bytes, operator: str, key_fingerprint: str
     ) -> None:
         if isinstance(command, ChangeBase):  # It would have to abort the open attempt.
             raise UnavailableError(describe_missing_model(self._job))
-        await super().execute_command(command, operator, key_fingerprint)
+        await super().execute_command(command, command_id, operator, key_fingerprint)
 
     def list_problems(self, problems: Iterable[Problem]) -> tuple[Problem, ...]:
         """Replace the causes of a stall, which stem from the missing events of the sites."""

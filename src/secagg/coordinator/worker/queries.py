@@ -11,6 +11,7 @@ from secagg.coordinator.archive.held_versions import list_held_versions
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.http import (
     create_response,
+    parse_command_id,
     parse_digest,
     parse_integer,
     parse_range,
@@ -393,14 +394,15 @@ class QueryHandlers:
 
     async def forward_command(self, request: web.Request) -> web.Response:
         body = await read_body(request, MAX_COMMAND_BYTES)
-        return await self.forward_operator_request(request, "/v1/commands", body)
+        params = {"id": parse_command_id(request).hex()}
+        return await self.forward_operator_request(request, "/v1/commands", body, params)
 
     async def forward_operator_request(
-        self, request: web.Request, path: str, body: bytes
+        self, request: web.Request, path: str, body: bytes, params: Params = None
     ) -> web.Response:
         """The leader learns the sender from the certificate of `request`, and from nothing else."""
         identity = get_connection(request).identity
-        params = {"operator": identity.name, "key": identity.fingerprint}
+        params = {**(params or {}), "operator": identity.name, "key": identity.fingerprint}
         return await self._request_leader("POST", path, params, body, 30.0)
 
     async def forward_query(self, path: str, params: Params = None) -> web.Response:

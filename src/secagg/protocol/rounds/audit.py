@@ -31,6 +31,16 @@ MAX_LISTED_NAME_COUNT = 500
 """Of one value, so that a record fits into a transaction. The roster holds the others."""
 
 
+def get_command_key(command_id: bytes) -> str:
+    """An empty record under this key shows that the command has been committed."""
+    return f"secagg/commands/{command_id.hex()}"
+
+
+def add_command_id(proposal: Proposal, command_id: bytes) -> Proposal:
+    records = {**proposal.records, get_command_key(command_id): b""}
+    return dataclasses.replace(proposal, records=records)
+
+
 def add_audit_record(
     proposal: Proposal,
     view: StateView,
