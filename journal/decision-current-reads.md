@@ -26,6 +26,8 @@ Only the last was built. The numbers of the others follow from the cases and the
    election. It is never used if the quorum has answered or refused, or if a known recovery has ended its history.
 5. One flag of the client then makes the command, `--follow` and `Client` warn.
 
+The status comes only from the leader, which first asks the ledgers in the same way. It omits the read of etcd, so that a slow store stays visible.
+
 ## Cost
 
 - A read takes one round trip from its replica to the leader, and one from the leader to its nearest peer. It writes nothing.

@@ -131,6 +131,17 @@ def test_history_that_a_known_recovery_has_ended_is_refused(federation, replicas
         run_operation(federation, replicas[:1], read, timeout_seconds=3)
 
 
+@pytest.mark.xfail(strict=True, reason="WRONG-68: neither side has heard of the recovery")
+def test_unaware_directory_reads_no_discarded_version(federation, replicas):
+    replicas[0].publish_version(b"discarded")
+    replicas[0].quorum = Quorum.ABSENT
+    for replica in replicas[1:]:
+        replica.recover_state(b"nonce")
+
+    with contextlib.suppress(UnavailableError):
+        assert run_operation(federation, replicas[:1], ClusterClient.get_head).manifest.version == 2
+
+
 def test_cut_off_replica_does_not_stand_in_for_a_quorum_that_lost_versions(federation, replicas):
     replicas[0].publish_version(b"discarded")
     run_operation(federation, replicas[:1], ClusterClient.get_head)

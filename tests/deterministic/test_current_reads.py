@@ -74,7 +74,8 @@ def test_replica_without_a_quorum_answers_unconfirmed():
         assert world.call_client(read_tasks) == (1, True)
 
 
-def test_deposed_leader_confirms_nothing_even_if_its_store_serves_stale_reads(monkeypatch):
+@pytest.mark.parametrize("read", [ClusterClient.get_audit_log, ClusterClient.get_status])
+def test_deposed_leader_confirms_nothing_even_if_its_store_serves_stale_reads(monkeypatch, read):
     """The leader also fails to notice the end of its term, as in the moment after a pause."""
 
     async def wait_forever(*arguments):
@@ -99,11 +100,11 @@ def test_deposed_leader_confirms_nothing_even_if_its_store_serves_stale_reads(mo
             if node is not deposed:
                 world.network.block_path(world.reader, node, FOREVER_SECONDS)
 
-        async def read_audit_log(client):
+        async def try_read(client):
             with contextlib.suppress(UnavailableError):
-                return await client.get_audit_log()
+                return await read(client)
 
-        assert world.call_client(read_audit_log) is None
+        assert world.call_client(try_read) is None
 
 
 @pytest.mark.parametrize("has_failover", [False, True])

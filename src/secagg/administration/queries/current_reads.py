@@ -17,8 +17,8 @@ from secagg.protocol.reads import Quorum, ReadPosition
 from secagg.transport.errors import RequestError, RequestTimeoutError
 
 NO_QUORUM_WARNING = (
-    "no quorum of the replicas confirmed this answer, so it may be out of date, or a `recover` or "
-    "`restore` may have discarded it"
+    "no quorum of the replicas confirmed this answer, so later versions may exist, or other later "
+    "changes, and a `recover` or `restore` may have discarded it"
 )
 MAX_ELECTION_SECONDS = 10.0
 """How long a read waits for replicas that reach a majority, but no leader."""

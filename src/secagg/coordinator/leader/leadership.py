@@ -186,6 +186,8 @@ class Leadership:
         return self._drivers[job]
 
     async def send_status(self, request: web.Request) -> web.Response:
+        """A deposed leader would report old settings. A slow store must not hide the status."""
+        await self._confirmation.confirm_term(self._get_term().federation)
         status = self._build_status(job := parse_job_name(request))
         other_jobs = status.job_names[1:] if job == DEFAULT_JOB else ()
         problems = (
