@@ -161,8 +161,11 @@ def test_staged_loss_loses_the_write_after_a_recovery(replicas):
     holder.write_value("key", b"acknowledged")
     kill_replicas(holder, target)
     target.wipe_disk()
-    lagging.override_cluster()
-    start_replicas(target, lagging)
+    target.start()
+    target.wait_for_reason("unreachable")
+    lagging.override_cluster(target)
+    start_replicas(lagging)
+    wait_until_serving(target)
     assert target.read_value("key") is None
 
 
