@@ -160,10 +160,10 @@ def test_one_jobs_versions_are_discarded_only_on_request(create_deployment, tmp_
     run_command("restore", tmp_path / "late", node.path, "--yes", "--version", "second=none")
     cluster.start_all_nodes()
     assert list_head_versions(deployment) == {DEFAULT_JOB: 1}
-    refusal = read_refusal("backup", path, tmp_path / "whole")
-    assert "job='second', which the cluster has discarded" in refusal
-    assert "back up to a new directory" in refusal
-    assert "of job second" in run_command("restore", tmp_path / "whole", "--dry-run").stdout
+    saved_path = read_json_output("backup", path, tmp_path / "whole")["saved_path"]
+    assert read_json_output("backup", path, tmp_path / "whole", "--full")["saved_path"] is None
+    assert "of job second" not in run_command("restore", tmp_path / "whole", "--dry-run").stdout
+    assert "of job second" in run_command("restore", saved_path, "--dry-run").stdout
     run_command("backup", path, tmp_path / "new")
     assert "choose another name" in create_job(deployment, expected_exit_code=1).stderr
     create_job(deployment, "third")

@@ -78,6 +78,11 @@ def back_up_cluster(
             f"{backup_path} holds {describe_versions(versions, 'versions 0 to ')}; "
             f"{file_count} file(s) were downloaded."
         )
+        if report.saved_path:
+            note = (
+                f"The cluster has discarded a job. {report.saved_path} is the last backup with it."
+            )
+            print_notes([note])
         if not report.has_current_settings:
             note = (
                 "No leader answered, so the settings, the roster, the policy and a pending revert "

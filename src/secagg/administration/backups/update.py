@@ -20,6 +20,7 @@ import msgspec
 from secagg.administration.backups.chain_copy import ChainCopy
 from secagg.administration.backups.directory import REPAIR_REMEDY, Backup, BackupIndex
 from secagg.administration.backups.history import list_manifests, read_history
+from secagg.administration.backups.saved_copy import save_backup
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.queries.client import (
     ClusterClient,
@@ -62,6 +63,8 @@ class BackupReport:
     """Those with a model, base, certificate or roster that both the cluster and the backup lack."""
     other_jobs: dict[str, "BackupReport"] = field(default_factory=dict)
     """The fields above describe the default job, and these reports each other one."""
+    saved_path: str | None = None
+    """Where the run has kept the previous backup, because the cluster has discarded a job of it."""
 
 
 async def update_backup(
@@ -80,7 +83,23 @@ async def update_backup(
         except ConfigurationError as error:
             if not is_full:
                 raise ConfigurationError(f"{error}. {REPAIR_REMEDY}") from None
-        return await _BackupRun(client, backup, previous, is_full).run(report_progress)
+        saved_path = None
+        while True:
+            try:
+                report = await _BackupRun(client, backup, previous, is_full).run(report_progress)
+                return replace(report, saved_path=saved_path)
+            except _DiscardedJobError as error:
+                assert previous is not None
+                saved_path = saved_path or str(save_backup(backup, previous, error.job))
+                other_jobs = {
+                    job: item for job, item in previous.other_jobs.items() if job != error.job
+                }
+                previous = msgspec.structs.replace(previous, other_jobs=other_jobs)
+
+
+class _DiscardedJobError(Exception):
+    def __init__(self, job: str) -> None:
+        self.job = job
 
 
 class _BackupRun:
@@ -174,25 +193,21 @@ class _BackupRun:
         try:
             head = await self._client.get_head(self._read_pinned_manifests())
         except RequestError:
-            await self._require_stored_job()
+            await self._require_stored_job(stored_entry)
             raise
         await self._require_stored_head(head, stored_entry)
         return head
 
-    async def _require_stored_job(self) -> None:
-        """Refuse to continue a backup with a job that the cluster has lost.
-
-        The next index would not name that job, whose last copy could then no longer be restored.
-        """
+    async def _require_stored_job(self, stored_entry: Entry | None) -> None:
+        """Only a recovery that the backup has not seen removes a job. A replica may just lag."""
         if not self._previous or (job := self._backup.job) == DEFAULT_JOB:
             return
         entry, _ = await self._client.select_job(DEFAULT_JOB).get_released_entry(0)
-        if job not in upgrade_state(entry.state).state.job_names:
-            raise ConfigurationError(
-                f"{self._backup.path} holds versions 0 to {self._previous.head_version} of "
-                f"job={job!r}, which the cluster has discarded. Keep this backup, because it can "
-                "restore that job, and back up to a new directory"
-            )
+        is_recovered = stored_entry is None or not knows_recoveries(
+            stored_entry.header, entry.header
+        )
+        if is_recovered and job not in upgrade_state(entry.state).state.job_names:
+            raise _DiscardedJobError(job)
 
     async def _copy_job(
         self,
