@@ -7,11 +7,14 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
+from secagg.configuration import get_job_directory
 from secagg.protocol.jobs import DEFAULT_JOB
-from tests.integration import test_jobs
+from secagg.storage.blobs import BlobStore
+from tests.integration import blocking_evaluator, test_jobs
 from tests.integration.base_case import MEAN_OF_ALL
 from tests.integration.test_corrupt_state import recover
 from tests.support.commands import read_json_output, run_command
+from tests.support.replica_group import wait_until
 
 
 class JobDeployment:
@@ -96,3 +99,64 @@ def test_discard_keeps_the_revert_and_the_tag_and_can_be_undone(federation, tmp_
     federation.train_until(5)
     federation.assert_round_count(5, round_count=4)
     assert federation.read_job_output("model", "verify")["model_count"] == 6
+
+
+def test_open_evaluation_runs_again_after_a_recovery(federation, tmp_path, monkeypatch):
+    deployment, job = federation.deployment, federation.job
+    (blocking_path := tmp_path / "blocked").touch()
+    monkeypatch.setenv(blocking_evaluator.PATH_VARIABLE, str(blocking_path))
+    prefix = "" if job == DEFAULT_JOB else f"{job}="
+
+    def start_sites():
+        for site_id in deployment.site_ids:
+            deployment.start_site_process(
+                site_id,
+                f"--job={test_jobs.JOB}={test_jobs.TRAINERS}:train",
+                f"--evaluator={prefix}{blocking_evaluator.__name__}:evaluate",
+            )
+        wait_until(
+            lambda: test_jobs.get_status(deployment, job).connected_site_count == 4, "sites connect"
+        )
+
+    def list_evaluations():
+        return read_json_output("evaluations", federation.path, "--job", job, "--timeout", 90)
+
+    federation.run_job_command(
+        "settings", "set", "evaluate_every=1", "evaluation_accepts_disclosure=true"
+    )
+    start_sites()
+    federation.train_until(1)
+    wait_until(lambda: len(list(tmp_path.glob("*.started"))) == 4, "the evaluators run")
+    deployment.cluster.stop_nodes(*deployment.cluster.nodes)
+    deployment.stop_sites(*deployment.site_ids)
+    blocking_path.unlink()
+    recover(federation.node)
+    deployment.cluster.start_all_nodes()
+    start_sites()
+
+    run_command("authority", "sync", federation.path, "--timeout", 90)
+
+    [evaluation] = wait_until(list_evaluations, "the evaluation has ended")
+    assert not evaluation.get("failure") and evaluation["models"][0]["version"] == 1
+
+
+def test_discarded_job_keeps_only_the_files_of_its_versions(create_deployment):
+    federation = JobDeployment(create_deployment(), test_jobs.JOB)
+    node, job = federation.node, federation.job
+    federation.train_until(1)
+    expected_versions = federation.read_job_output("model", "list")
+    federation.stop_processes()
+    store = BlobStore(node.get_job_directory(job) / "blobs")
+    masked_sum = store.write_blob(2, b"masked sum")
+    (staged_run := get_job_directory(node.staging_directory, job) / "2").mkdir(parents=True)
+    recover(node, "--version", f"{job}=none")
+
+    federation.deployment.cluster.start_all_nodes()
+
+    wait_until(lambda: not (store.has_blob(masked_sum) or staged_run.exists()), "both are deleted")
+    run_command("authority", "sync", federation.path, "--timeout", 90)
+    federation.stop_processes()
+    federation.restart_cluster(recover(node, "--from", node.ledger_directory / "forks"))
+    assert federation.read_job_output("model", "list") == expected_versions
+    federation.train_until(2)
+    federation.assert_round_count(2, round_count=2)

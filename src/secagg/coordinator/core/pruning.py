@@ -14,6 +14,8 @@ from typing import NoReturn
 
 from secagg.cluster.data_replacement import list_archives
 from secagg.concurrency import repeat_forever, retry_until_available, run_until_first_raises
+from secagg.configuration import get_job_directory, list_stored_jobs
+from secagg.coordinator.ingest.staging import Staging
 from secagg.coordinator.services import NodeServices
 from secagg.protocol.descriptor import get_sequence_number
 from secagg.protocol.jobs import DEFAULT_JOB
@@ -105,6 +107,8 @@ class BlobPruner:
                 self._local.prune_attempt(0, [blob.digest for blob in used_blobs if blob])
             if is_recovered:
                 self._prune_abandoned_attempts(state.first_prunable_attempt, kept)
+                if self._services.job == DEFAULT_JOB:
+                    self._prune_discarded_jobs(state)
             for attempt in attempts:
                 if first_attempt <= attempt <= ended_attempt:
                     self._local.prune_attempt(attempt, kept.get(attempt, ()))
@@ -139,6 +143,26 @@ class BlobPruner:
             except OSError as error:
                 logger.error("cannot prune the attempts from before the recovery: %s", error)
         self._first_prunable_attempt = first_prunable_attempt
+
+    def _prune_discarded_jobs(self, state: ClusterState) -> None:
+        """They have no pruner of their own. The files of their versions stay, for a return.
+
+        A job that is newer than `state` has only attempts from `first_prunable_attempt` on.
+        """
+        directory, first_attempt = self._services.directory, state.first_prunable_attempt
+        paths = (directory.data_directory, directory.staging_directory)
+        for job in {job for path in paths for job in list_stored_jobs(path)} - {*state.job_names}:
+            store = BlobStore(directory.get_job_directory(job) / self._local.directory.name)
+            staging_path = get_job_directory(directory.staging_directory, job)
+            try:
+                for attempt in store.list_attempts():
+                    if 0 < attempt < first_attempt:
+                        prune_abandoned_attempt(store, attempt, ())
+                if staging_path.is_dir():
+                    staging = Staging(staging_path, self._services.staging.memory)
+                    staging.delete_runs_before(get_sequence_number(first_attempt - 1) + 1)
+            except OSError as error:
+                logger.error("cannot prune the attempts of the discarded job=%r: %s", job, error)
 
     async def _delete_superseded_sums(self) -> NoReturn:
         known: dict[str, BlobRef] = {}

@@ -28,6 +28,7 @@ from secagg.logs import warn_once
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.privacy.spending import SpendingRecord
 from secagg.protocol.rounds.commands import require_unrevoked_key
+from secagg.protocol.rounds.incarnations import is_policy_confirmed
 from secagg.protocol.rounds.state import ClusterState, get_version_key
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
@@ -242,6 +243,8 @@ class TaskService:
     async def _create_evaluation(self, state: ClusterState) -> AuthorizedTask | None:
         authority_key = self._services.config.authority_key
         policy = verify_policy(authority_key, state.signed_policy, state.job)
+        if not is_policy_confirmed(state, policy, authority_key):
+            return None  # The job's next policy makes the evaluation due again.
         if not (version := transitions.get_due_version(policy, state.head_manifest.version)):
             return None
         try:

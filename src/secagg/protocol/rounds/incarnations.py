@@ -8,6 +8,7 @@ from secagg.protocol.incarnation import (
     is_incarnation_usable,
     verify_incarnation,
 )
+from secagg.protocol.membership import Policy
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
@@ -36,8 +37,13 @@ def install_incarnation(
 
 def has_incarnation(view: StateView) -> bool:
     """Whether the authority has confirmed the latest recovery, also in this job's policy."""
-    installed = verify_incarnation(view.authority_key, view.state.signed_incarnation)
-    return not view.state.awaits_incarnation and view.policy.serial >= installed.first_serial
+    return is_policy_confirmed(view.state, view.policy, view.authority_key)
+
+
+def is_policy_confirmed(state: ClusterState, policy: Policy, authority_key: bytes) -> bool:
+    """`authority sync` installs the incarnation first, and each further job's policy afterwards."""
+    installed = verify_incarnation(authority_key, state.signed_incarnation)
+    return not state.awaits_incarnation and policy.serial >= installed.first_serial
 
 
 def advance_attempt_count(view: StateView) -> Proposal | None:
