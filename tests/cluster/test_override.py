@@ -389,3 +389,26 @@ def test_two_recoveries_that_do_not_know_of_each_other_wait_for_the_operator(rep
     replicas[0].wait_for_reason("two histories")
     replicas[2].start()
     assert_no_member_starts(*replicas)
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS-94: no disk has evidence of the rollbacks")
+def test_two_snapshots_from_after_the_third_replica_stopped_lose_no_write(replicas):
+    stopped, *others = replicas
+    start_replicas(*replicas)
+    assert_all_are_voters(replicas, {})
+    stopped.kill()
+    for replica in others:
+        replica.copy_disk()
+    others[0].write_value("key", b"acknowledged")
+    kill_replicas(*others)
+    for replica in others:
+        replica.restore_disk()
+
+    for replica in replicas:
+        replica.start()
+
+    def has_lost_majority():
+        return "disks is lost" in stopped.read_reason()
+
+    wait_until(lambda: has_lost_majority() or stopped.find_process("etcd"), "they decide")
+    assert has_lost_majority()

@@ -2,11 +2,15 @@
 
 import asyncio
 
+import pytest
+
+from secagg.cluster.migration.single_replica import migrate_single_replica
 from secagg.cluster.receipts import HeadReceipts
 from secagg.cluster.status import read_supervisor_status
 from tests.support.commands import run_command
 from tests.support.federations import create_small_federation
 from tests.support.replica_group import wait_until
+from tests.upgrade.released import extract_archive
 
 
 def test_rolled_back_replica_waits_until_the_operator_accepts_the_loss(create_deployment):
@@ -46,3 +50,34 @@ def test_site_cannot_forge_a_receipt(tmp_path):
         assert asyncio.run(HeadReceipts(node).find_rollback()) is None
     receipts.store_receipt(receipts.create_receipt(9), head_version=1)
     assert "version 9" in asyncio.run(HeadReceipts(node).find_rollback())
+
+
+def test_second_upgrade_ignores_the_receipts_of_jobs_from_before_the_downgrade(tmp_path):
+    [node] = extract_archive(tmp_path, 1, 2).node_directories
+    job_receipt = HeadReceipts(node, "demand").create_receipt(3)
+    default_receipt = HeadReceipts(node).create_receipt(99)
+
+    migrate_single_replica(node)
+
+    HeadReceipts(node, "demand").store_receipt(job_receipt, head_version=0)
+    assert asyncio.run(HeadReceipts(node).find_rollback()) is None
+    HeadReceipts(node).store_receipt(default_receipt, head_version=0)
+    assert "version 99" in asyncio.run(HeadReceipts(node).find_rollback())
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS-94: no disk has evidence of the rollback")
+def test_rolled_back_replica_serves_nothing_before_a_site_connects(create_deployment):
+    deployment = create_deployment(replica_count=1, max_versions=1)
+    cluster, ((name, node),) = deployment.cluster, deployment.cluster.nodes.items()
+    deployment.get_status()
+    cluster.snapshot_node(name, "version-0")
+    deployment.start_training()
+    deployment.wait_for_version(1)
+    deployment.stop_sites(*deployment.site_ids)
+    cluster.stop_nodes(name)
+    cluster.roll_back_node(name, "version-0")
+
+    cluster.start_nodes(name)
+
+    wait_until(lambda: read_supervisor_status(node).state in ("serving", "waiting"), "it decides")
+    assert read_supervisor_status(node).state == "waiting"

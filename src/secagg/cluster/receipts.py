@@ -44,6 +44,11 @@ def invalidate_receipts(directory: NodeDirectory) -> None:
     write_durably(_get_path(directory, "salt"), os.urandom(16))
 
 
+def invalidate_job_receipts(directory: NodeDirectory) -> None:
+    """A store of a release without jobs may follow a downgrade, which has given up every job."""
+    write_durably(_get_path(directory, "job-salt"), os.urandom(16))
+
+
 def _compute_successor_tag(directory: NodeDirectory) -> bytes:
     return hmac.digest(directory.key_path.read_bytes(), b"successor", "sha256")
 
@@ -80,6 +85,8 @@ class HeadReceipts:
         self._path = _get_path(directory, f"receipt{suffix}")
         self._other_jobs: dict[str, HeadReceipts] = {}
         salt = _read_file(_get_path(directory, "salt")) + suffix.encode()
+        if job != DEFAULT_JOB:
+            salt += _read_file(_get_path(directory, "job-salt"))
         self._key = hmac.digest(directory.key_path.read_bytes(), b"head receipt" + salt, "sha256")
         self._stored_version = 0
 

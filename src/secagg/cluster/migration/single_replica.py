@@ -11,6 +11,7 @@ from secagg.cluster.migration.export import (
 )
 from secagg.cluster.migration.peer_ledgers import describe_missing_data
 from secagg.cluster.migration.sqlite_reader import read_sqlite_copies
+from secagg.cluster.receipts import invalidate_job_receipts
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.protocol.rounds.state import ClusterState
@@ -37,6 +38,7 @@ def migrate_single_replica(node: NodeDirectory) -> None:
         entries = (
             create_initial_entries(node) if is_new else create_entries(records, [node.config.name])
         )
+        invalidate_job_receipts(node)
         files.replace_released_store(node, entries)
     elif (
         not node.ledger_directory.exists()
