@@ -10,6 +10,9 @@ that could not start, a quarter of the reads failed.
 **Fix.** The core serves that entry if its start entry has the same recoveries. After one launch without a leader, the children stay
 read-only until the new cluster has one. If etcd exits for lack of space, the disk counts as full, and the reason says so.
 
+The first version compared only the recovery IDs. A start entry also has those of rejected recoveries, so the schedule `rejected_recovery 100`
+made a rolled-back replica serve its rejected entry, and restart in a loop. A recovery entry must now have the start entry's state too.
+
 **Cost.** After a failed launch, the children start only after etcd's election instead of during it.
 
 **Tests.** `test_replica_serves_reads_after_an_interrupted_rebuild`, `test_replica_serves_reads_beside_an_etcd_that_cannot_start`.

@@ -13,6 +13,7 @@ It omits the scenarios of [HANG-110](bug-hang-110-majority-waits-for-a-member.md
 | --- | --- | --- |
 | 0.4.0 | The first 82 | 18, among them HANG-101 and three cases of HANG-103 |
 | The rule of progress and the relay | The first 155 | 1: a participant copied from an unreachable source first |
+| With all changes below | The next 99, and 68 of five replicas | 0 |
 
 The full enumeration takes about a day of CPU time, and has not been run. The supervised checker knows one job, so HANG-102 has a test in the
 simulation without supervisors. The simulated etcd has no packet sizes, and reproduces the lossy case poorly: real processes found the last three faults below.

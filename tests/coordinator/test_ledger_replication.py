@@ -388,3 +388,30 @@ def test_chain_page_refuses_invalid_parameters(run_group, params, expected_statu
         assert response.status == expected_status
 
     run_group(script)
+
+
+@pytest.mark.parametrize(
+    ("history", "is_served"),
+    [("same", True), ("discarded", False), ("recovery", True), ("rejected_recovery", False)],
+)
+def test_entry_of_an_earlier_generation_is_served_only_in_its_history(
+    run_group, history, is_served
+):
+    async def script(group):
+        head = create_successor(group.start, b"head")
+        recovery = replace(
+            head, recovery_ids=(b"id",), generation=2, start_digest=b"", state=b"new"
+        )
+        released = recovery if "recovery" in history else head
+        start = create_start_entry(recovery if history == "recovery" else head, 3, NAMES, b"")
+        if history != "same":
+            start = replace(start, recovery_ids=recovery.recovery_ids)
+        await group.stop_replica("a")
+        group.directories["a"].write_entries([released, start])
+        group.directories["a"].write_released(released.id)
+
+        await group.start_replica("a", start)
+
+        assert group.ledgers["a"].can_serve_released() == is_served
+
+    run_group(script)

@@ -134,8 +134,10 @@ class LedgerReplica:
         if (entry := self.released) is None or self.is_in_generation(entry):
             return entry is not None
         if self._start_id is not None:
-            start = self._start_entry
-            return start is not None and start.recovery_ids == entry.recovery_ids
+            if (start := self._start_entry) is None or start.recovery_ids != entry.recovery_ids:
+                return False
+            # A start entry also has the ID of a rejected recovery, whose entry is in no generation.
+            return bool(entry.start_digest) or start.state == entry.state
         return not entry.recovery_ids or not any(
             header.is_start and set(header.recovery_ids) > set(entry.recovery_ids)
             for header in self._other_headers.values()

@@ -249,8 +249,8 @@ class LedgerWriter:
             routes.has_relay_failed = True
             routes.relay_failure_count += 1
         else:
-            routes.has_direct_failed = True
-            self._start_relay(name)
+            routes.has_direct_failed = routes.needs_relay = True
+            self._changed.notify()
         if routes.has_direct_failed and (
             routes.has_relay_failed or name == self._peers.config.name
         ):
@@ -283,6 +283,7 @@ class LedgerWriter:
         return receipt
 
     def _start_relay(self, name: str) -> None:
+        """For a late offer. A refused one is no sign of a lossy link, but of a restart."""
         if not self._routes[name].needs_relay:
             self._routes[name].needs_relay = True
             self._progress[name].record_lateness()
