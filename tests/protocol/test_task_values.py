@@ -9,6 +9,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from secagg.errors import ProtocolError
+from secagg.protocol.evaluation import Ratio, add_quotients, encode_task_values
 from secagg.protocol.task_values import (
     MAX_MAGNITUDE,
     MAX_SITE_COUNT,
@@ -192,3 +193,21 @@ def test_layout_difference_names_the_arrays():
     assert describe_layout_difference(actual, expected) == (
         "'a' has shape (), expected (2,); 'b' is unexpected; 'c' is missing"
     )
+
+
+def test_name_may_hold_any_space_and_an_invalid_character_is_named():
+    assert len(encode_values({"fresh\xa0produce": 1, "a\u3000b": 1}).layout) == 2
+    with pytest.raises(InvalidValuesError, match=r"U\+200B"):
+        encode_values({"fresh\u200bproduce": 1})
+
+
+def test_ratio_of_a_task_is_divided_after_the_sum():
+    values = {"mean": Ratio(np.array([5, 1]), 2), "none": Ratio(1, 0), "days": 3}
+
+    sums = add_quotients(decode_sums(*encode_task_values(values)))
+
+    assert sums["mean"].tolist() == [2.5, 0.5]
+    assert np.isnan(sums["none"])
+    assert (sums["mean (denominator)"], sums["days"], len(sums)) == (2, 3, 7)
+    with pytest.raises(InvalidValuesError, match="ratio's part"):
+        encode_task_values(values | {"mean (numerator)": 1})

@@ -153,7 +153,7 @@ def _report_result(result: "TaskResult", output: Path | None, as_json: bool) -> 
 
     arrays, deviations = result.sums, result.noise_deviations
     document = _describe_record(result.record) | {
-        "sums": {name: array.tolist() for name, array in arrays.items()},
+        "sums": {name: _list_values(array) for name, array in arrays.items()},
         "noise_deviations": deviations,
         "site_ids": result.site_ids,
         "excluded_site_ids": result.list_excluded_sites(),
@@ -183,6 +183,13 @@ def _report_result(result: "TaskResult", output: Path | None, as_json: bool) -> 
     elif output is None:
         print_table(("NAME", "SHAPE", "SUM"), (_format_row(*item) for item in arrays.items()))
     print_notes(f"Omitted {line}" for line in result.describe_exclusions())
+
+
+def _list_values(array: Any) -> Any:
+    """JSON has no NaN, which is a ratio whose denominator is 0."""
+    values = array.astype(object)
+    values[array != array] = None
+    return values.tolist()
 
 
 def _format_row(name: str, array: Any, number_format: str = "") -> tuple[str, str, str]:

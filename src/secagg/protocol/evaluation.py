@@ -25,6 +25,8 @@ from secagg.protocol.task_values import (
 _MIN_DENOMINATOR_DEVIATIONS = 3
 """A noisy denominator that is nearer to 0 gives a ratio without any useful error estimate."""
 
+_RATIO_SUFFIXES = (" (numerator)", " (denominator)")
+
 MetricValue = int | float | list[Any] | None
 """None is a ratio whose denominator is 0 or mostly noise. A list is nested like its array."""
 
@@ -55,15 +57,44 @@ def encode_metrics(metrics: object) -> EncodedValues:
         if not isinstance(value, Ratio):
             arrays[f"sum/{name}"] = convert_to_array(name, value)
             continue
-        numerator = convert_to_array(name, value.numerator)
-        denominator = convert_to_array(name, value.denominator)
-        if denominator.shape not in ((), numerator.shape):
-            raise InvalidValuesError(
-                f"the denominator of {name!r} has shape {denominator.shape}, expected one number "
-                f"or the numerator's shape {numerator.shape}"
-            )
+        numerator, denominator = _convert_ratio(name, value)
         arrays |= {f"numerator/{name}": numerator, f"denominator/{name}": denominator}
     return encode_values(arrays)
+
+
+def _convert_ratio(name: str, ratio: Ratio) -> tuple[NDArray[Any], NDArray[Any]]:
+    numerator = convert_to_array(name, ratio.numerator)
+    denominator = convert_to_array(name, ratio.denominator)
+    if denominator.shape not in ((), numerator.shape):
+        raise InvalidValuesError(
+            f"the denominator of {name!r} has shape {denominator.shape}, expected one number "
+            f"or the numerator's shape {numerator.shape}"
+        )
+    return numerator, denominator
+
+
+def encode_task_values(values: object) -> EncodedValues:
+    """`values` is what a task's function returned. Each ratio becomes two arrays."""
+    if not isinstance(values, Mapping):
+        return encode_values(values)
+    arrays = {name: value for name, value in values.items() if not isinstance(value, Ratio)}
+    for name in values.keys() - arrays.keys():
+        validate_name(name)
+        for suffix, part in zip(_RATIO_SUFFIXES, _convert_ratio(name, values[name]), strict=True):
+            if arrays.setdefault(name + suffix, part) is not part:
+                raise InvalidValuesError(f"the name {name + suffix!r} is that of a ratio's part")
+    return encode_values(arrays)
+
+
+def add_quotients(sums: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
+    """Add each ratio of `encode_task_values` under its name. A denominator of 0 gives NaN."""
+    quotients = {}
+    for key, numerator in sums.items():
+        name = key.removesuffix(_RATIO_SUFFIXES[0])
+        denominator = sums.get(name + _RATIO_SUFFIXES[1])
+        if name != key and denominator is not None and denominator.shape in ((), numerator.shape):
+            quotients[name] = np.array(_divide_sums(numerator, denominator, 0.0), np.float64)
+    return dict(sorted((quotients | dict(sums)).items()))
 
 
 def join_model_metrics(results: Sequence[EncodedValues]) -> EncodedValues:

@@ -11,8 +11,10 @@ After the slots comes one counter for each array: the sites that returned floati
 """
 
 import decimal
+import itertools
 import math
 import numbers
+import unicodedata
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -166,8 +168,11 @@ def validate_name(name: object) -> None:
     if not isinstance(name, str):
         raise InvalidValuesError(f"a name has type {type(name).__name__}, expected str")
     if not _is_valid_name(name):
+        character = next(itertools.filterfalse(_is_printable, name), None)
+        cause = f"U+{ord(character):04X}" if character else f"{len(name)} characters"
         raise InvalidValuesError(
-            f"a name is invalid: expected 1 to {MAX_NAME_LENGTH} printable characters"
+            f"a name is invalid: expected 1 to {MAX_NAME_LENGTH} printable characters, "
+            f"but it has {cause}"
         )
 
 
@@ -278,8 +283,13 @@ def _count_values(layout: Layout) -> int:
     return sum(item.size for item in layout)
 
 
+def _is_printable(character: str) -> bool:
+    """Spreadsheets export no-break and ideographic spaces, which `isprintable` refuses."""
+    return character.isprintable() or unicodedata.category(character) == "Zs"
+
+
 def _is_valid_name(name: str) -> bool:
-    return 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()
+    return 0 < len(name) <= MAX_NAME_LENGTH and all(map(_is_printable, name))
 
 
 def _find_layout_problem(layout: Layout) -> str | None:

@@ -51,7 +51,10 @@ def derive_task_privacy(
     clip_norms = parse_clip_norms(text)
     validate_value_count(clip_norms, max(1, model_count))
     if not model_count and (names := [item.name for item in clip_norms if len(item.norms) > 1]):
-        raise ConfigurationError(f"{names[0]!r} has two clip norms, but a sum has no ratios")
+        raise ConfigurationError(
+            f"{names[0]!r} has two clip norms, but a sum has no ratios if it is private; "
+            "return the parts under two names"
+        )
     defaults = policy
     if not (model_count and policy.is_private):  # The sites of any job may take part.
         defaults = min(private_policies, key=lambda item: item.dp_max_rho, default=policy)

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from secagg.administration.queries.client import ClusterClient
 from secagg.errors import ConfigurationError, ProtocolError, SecaggError
+from secagg.protocol.evaluation import add_quotients
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.membership import Roster
 from secagg.protocol.messages import Endpoint
@@ -117,6 +118,7 @@ async def load_task_result(client: ClusterClient, record: TaskRecord) -> TaskRes
     site_ids = verify_task_evidence(authority_key, record, evidence, roster)
     if request.privacy is None:
         sums = decode_sums(evidence.layout, evidence.total)
+        sums = sums if request.is_evaluation else add_quotients(sums)
         return TaskResult(record, sums, None, site_ids, roster)
     policy = TaskContext(evidence.descriptor, record.task, roster).policy
     noisy = decode_noisy_sums(request, policy, evidence.total, len(site_ids))

@@ -30,6 +30,9 @@ from secagg.protocol.wire import decode, encode
 logger = logging.getLogger(__name__)
 
 _TIMEOUT_CHECK_SECONDS = 0.25
+_MAX_READ_INTERVAL_SECONDS = 2.0
+_DISMISSAL_SECONDS = 1.0
+"""A site closes its session once the task has ended."""
 _PLAN_SECONDS_PER_SITE = 2e-5
 """The least interval of steps, for each enrolled site, because a step visits all of them."""
 
@@ -75,6 +78,8 @@ class TaskDriver:
         self._should_wake = asyncio.Event()
         self._has_stopped = False
         self._failure: str | None = None
+        self._stalled_seconds = 0.0
+        self._read_at = links.clock.get_time()
         self.status = leader.build_status()
 
     def stop_task(self, failure: str) -> None:
@@ -108,6 +113,13 @@ class TaskDriver:
             self._links.remove(link)
         return websocket
 
+    def _get_time(self) -> float:
+        """A stall of this process does not count, because no site could answer during it."""
+        now = self._replica_links.clock.get_time()
+        self._stalled_seconds += max(0.0, now - self._read_at - _MAX_READ_INTERVAL_SECONDS)
+        self._read_at = now
+        return now - self._stalled_seconds
+
     async def run(self) -> TaskOutcome:
         leader, planned_at = self._leader, float("-inf")
         try:
@@ -120,6 +132,7 @@ class TaskDriver:
                 delay_seconds = planned_at + self._get_plan_interval() - get_monotonic_time()
                 if delay_seconds <= 0:
                     if outcome := await self._plan_step():
+                        await self._send_last_dismissals(outcome)
                         return outcome
                     self.status = leader.build_status()
                     planned_at = get_monotonic_time()
@@ -132,6 +145,12 @@ class TaskDriver:
             self._inbox.clear()
             for link in self._links:
                 link.outbox.put_nowait(None)
+
+    async def _send_last_dismissals(self, outcome: TaskOutcome) -> None:
+        """Only the site's own log may name the arrays in which its result differs."""
+        if outcome.failure and TaskExclusion.OTHER_LAYOUT in outcome.exclusions:
+            await self._send_due_requests()
+            await asyncio.sleep(_DISMISSAL_SECONDS)
 
     async def _charge_half(self, data: bytes) -> None:
         """An answer is charged when it arrives and when it is processed, which may be far later."""
@@ -146,7 +165,7 @@ class TaskDriver:
             leader.set_roster(view.roster, view.state.roster.digest)
         abort_count = len(leader.aborts)
         outcome = await asyncio.to_thread(
-            leader.plan_step, self._list_present_sites(), links.clock.get_time()
+            leader.plan_step, self._list_present_sites(), self._get_time()
         )
         spending = leader.charge_attempt()
         for abort in leader.aborts[abort_count:]:
@@ -162,7 +181,7 @@ class TaskDriver:
         try:
             answer: TaskAnswer = decode(frame.data, TaskAnswer)
             previous = self._sessions.get(index)
-            now = self._replica_links.clock.get_time()
+            now = self._get_time()
             if isinstance(answer, TaskAcceptance):
                 if previous is not None and previous != session:
                     previous.send_data(index, None)

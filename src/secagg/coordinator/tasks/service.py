@@ -90,6 +90,7 @@ class TaskService:
         self._list_connected_sites = list_present_sites
         self._started_at = services.links.clock.get_time()
         self._budget = MessageBudget(lambda: term.states.values())
+        self._inherited_ids = {item.task_id for item in term.federation.open_tasks}
         self._has_stopped = False
         self._drivers: dict[bytes, TaskDriver] = {}
         self._cancellations: dict[bytes, tuple[str, str]] = {}
@@ -224,6 +225,7 @@ class TaskService:
         """While a job's evaluation is open, its later versions are skipped except the newest."""
         term = self._term
         handled: dict[str, tuple[bytes, int]] = {}
+        opened_at: dict[str, float] = {}
 
         def list_due_jobs() -> list[ClusterState]:
             return [
@@ -235,10 +237,14 @@ class TaskService:
 
         while True:
             await term.changed.wait_until(list_due_jobs)
-            for state in list_due_jobs():
+            # Each opening takes a slot, so the next job is selected only afterward.
+            state = min(list_due_jobs(), key=lambda item: opened_at.get(item.job, 0.0))
+            if task := await self._create_evaluation(state):
+                await self._open_evaluation(task)
+                opened_at[state.job] = self._links.clock.get_time()
+            is_open = task and self._is_known(term.states[state.job], task.request.task_id)
+            if is_open or not task or transitions.can_schedule_evaluation(term.states[state.job]):
                 handled[state.job] = (state.signed_policy, state.head_manifest.version)
-                if task := await self._create_evaluation(state):
-                    await self._open_evaluation(task)
 
     async def _create_evaluation(self, state: ClusterState) -> AuthorizedTask | None:
         authority_key = self._services.config.authority_key
@@ -315,6 +321,7 @@ class TaskService:
             answer_timeout_seconds=timeout_seconds,
             now=self._links.clock.get_time(),
             spending=self._term.spending,
+            is_inherited=open_task.task_id in self._inherited_ids,
         )
         driver = TaskDriver(
             leader, self._links, self._budget, self._list_present_sites, self._commit_spending

@@ -54,6 +54,8 @@ MAX_ABORT_COUNT = 8
 """For each leader."""
 _DECLINE_SECONDS = 1.0
 """Another process of a site that has declined, for other jobs, may accept within this time."""
+_RECONNECTION_SECONDS = 60.0
+"""After an outage, sites connect with a backoff. An earlier leader's task does not fail before."""
 _ISOLATION_PART_COUNT = 5
 _FIRST_ISOLATING_FAILURE = 2
 """A first corrupt sum may be an accident that does not repeat."""
@@ -85,6 +87,7 @@ class TaskLeader:
         answer_timeout_seconds: float,
         now: float,
         spending: SpendingAccount | None = None,
+        is_inherited: bool = False,
     ) -> None:
         """`answer_timeout_seconds` is for any step that needs neither a function nor a transfer."""
         self.open_task = open_task
@@ -95,6 +98,8 @@ class TaskLeader:
         self._answer_timeout_seconds = answer_timeout_seconds
         self._started_at = self._accepted_at = now
         self._failure_deadline = math.inf
+        seconds = min(_RECONNECTION_SECONDS, self._request.timeout_seconds)
+        self._reconnection_deadline = now + seconds if is_inherited else -math.inf
         self._spending = spending or SpendingAccount()
         self._due_sites: set[int] = set()
         self._accepted: set[int] = set()
@@ -340,6 +345,9 @@ class TaskLeader:
             self._sum_layout = counts[0][0]
             return self._plan_sample(present_sites, now)
         if cause := self._find_sample_error(selected):
+            is_site_absent = TaskExclusion.NOT_CONNECTED in self._exclusions.values()
+            if is_site_absent and now < self._reconnection_deadline:
+                return None
             return self._create_failure(cause, selected)
         self._open_attempt(sorted(selected), self._sum_layout or b"", now)
         return None

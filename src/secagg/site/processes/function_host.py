@@ -9,8 +9,8 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
-from secagg.protocol.evaluation import encode_metrics
-from secagg.protocol.task_values import EncodedValues, InvalidValuesError, encode_values
+from secagg.protocol.evaluation import encode_metrics, encode_task_values
+from secagg.protocol.task_values import EncodedValues, InvalidValuesError
 from secagg.protocol.vector.model import Model
 from secagg.site.processes.channel import Call, Channel, Failed, Packet, Ready, Values
 from secagg.site.processes.trainer_host import create_failure, describe_exception
@@ -55,7 +55,7 @@ def _call_function(function: Callable[..., Any], role: Role, packet: Packet) -> 
     call = packet.message
     assert isinstance(call, Call)
     if role is Role.TASK:
-        return _encode_result(function(call.context), encode_values, call.private_names)
+        return _encode_result(function(call.context), encode_task_values, call.private_names)
     frozen = FrozenTensors()
     frozen.select_part(call.frozen_digest, packet.frozen_data)
     model = Model(packet.model_data).copy_arrays() | frozen.arrays

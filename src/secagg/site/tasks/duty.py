@@ -1,6 +1,7 @@
 """A site's answers in one task: guard state and audit log first, then the network."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import time
@@ -59,6 +60,7 @@ from secagg.site.rounds.revoked_keys import reject_revoked_keys
 from secagg.site.tasks.guard import RepeatedTaskError, TaskGuard
 from secagg.site.tasks.interface import JobAccess, TaskCall, TaskFunctions
 from secagg.site.training import TrainerError
+from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
 
@@ -104,6 +106,8 @@ class TaskDuty:
         self._job = max(services.jobs.values(), key=lambda job: job.connection.status is not None)
         """An evaluation replaces it by its own. A sum uses any job that the federation has."""
         self._task: AuthorizedTask | None = None
+        self._min_policy_serial = 0
+        """As at the invitation, because a spare group is asked for its values much later."""
         self._withdrawal: TaskWithdrawal | None = None
         self._joined_descriptors: list[bytes] = []
         self._participant: TaskParticipant | None = None
@@ -189,7 +193,7 @@ class TaskDuty:
         if not self._job.link.clock.is_open:
             raise _DeclinedTaskError(TaskExclusion.UNAVAILABLE)
         self._require_budget(request)
-        self._task = task
+        self._task, self._min_policy_serial = task, self._job.guard.state.policy_serial
 
     def _require_budget(self, request: TaskRequest) -> None:
         """Exact sums would void the guarantee for which the site has counted its uploads."""
@@ -277,7 +281,7 @@ class TaskDuty:
         """The policy names no model, so it must be that of a version in the verified chain."""
         request = task.request
         policy = verify_policy(self._config.authority_key, task.signed_policy, request.job)
-        if policy.serial < (min_serial := self._job.guard.state.policy_serial):
+        if policy.serial < (min_serial := self._min_policy_serial):
             raise ProtocolError(f"policy serial is {policy.serial}, expected at least {min_serial}")
         version = request.models[0].version or 0
         manifest = await self._fetch_verified_manifest(version)
@@ -290,7 +294,13 @@ class TaskDuty:
 
     async def _fetch_verified_manifest(self, version: int) -> bytes:
         connection, guard = self._job.connection, self._job.guard
-        while guard.state.version < version:  # The site verifies each head by itself.
+        while guard.state.version < version:
+            if (status := connection.status) is not None and status.head_version >= version:
+                # A disk error ends the task here. The job's own verification only repeats.
+                with contextlib.suppress(ProtocolError, RequestError):
+                    await self._job.versions.verify_version(status.head_version, status.head_digest)
+                    continue
+                await asyncio.sleep(connection.heartbeat_seconds)
             await connection.changed.wait(0.1)
         known, page = guard.state, list[bytes]()
         if (count := known.version + 1 - version) > _MAX_PAGE_SIZE:
