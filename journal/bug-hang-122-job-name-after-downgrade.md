@@ -7,7 +7,7 @@
 **Cause.** The downgrade procedure left the files of further jobs at the sites, and the key of the receipts was the same after both upgrades.
 
 **Fix.** The conversion of a store of a release without jobs draws a new salt for the receipts of further jobs. Those of the default job stay valid, because they reveal a disk that was rolled back to before the upgrade.
-The procedure now deletes the guard and the reported version of every job.
+The procedure now deletes the guard and the reported version of every job. The case script was adapted to that step; unchanged, it finds the replica serving and the job waiting.
 
 **What remains.** A site that skips that step refuses the new job, as it does any history that lacks a version which it has seen, and the other jobs continue. It does not reset itself for a new version 0,
 because a coordinator could then replay the two signed policies in turn to clear the site's guard.

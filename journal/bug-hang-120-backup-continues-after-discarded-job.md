@@ -1,4 +1,4 @@
-# K56: a backup that held a discarded job could not be continued
+# HANG-120 (K56): a backup that held a discarded job could not be continued
 
 **Found by** a review, and shown by an independent test of backups.
 
