@@ -87,7 +87,8 @@ def test_restarted_node_has_workers_for_jobs_that_were_added(tmp_path, monkeypat
     links = SimpleNamespace(views={}, changed=Notifier())
     manifest = SimpleNamespace(model=SimpleNamespace(size=80 * 10**6))
     main_job = SimpleNamespace(
-        policy=SimpleNamespace(sample_size=600), state=SimpleNamespace(base_manifest=manifest)
+        policy=SimpleNamespace(sample_size=600),
+        state=SimpleNamespace(base_manifest=manifest, is_archived=False),
     )
     assert main.select_worker_count(node) == 1
 
