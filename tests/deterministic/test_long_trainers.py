@@ -220,6 +220,18 @@ def test_upload_that_a_trainer_delays_a_little_gets_the_extension_instead_of_a_d
     assert world.checker.survivor_sets == [set(range(5))]
 
 
+def test_delayed_upload_that_is_slower_than_predicted_gets_the_extension():
+    with open_mixed_world({LONG_TRAINER: 26}) as world:
+        world.checker.allowed_abort_reasons = set()
+        assert world.run_for(200, lambda: world.phase == "upload")
+        run, attempt = world.checker.state.attempt.run, world.checker.state.attempt
+        assert run.has_extended_uploads
+        world.sites[SLOW_SITE].uplink.bytes_per_second *= 0.78
+        world.wait_for_version(1, 60)
+
+    assert world.checker.attempts[0].ended_at > attempt.upload_deadline
+
+
 @pytest.mark.parametrize("scale", [50, 0.05])
 def test_site_that_leaves_after_its_early_upload_is_counted_despite_a_jump(scale):
     with open_mixed_world({LONG_TRAINER: LONG_SECONDS}) as world:

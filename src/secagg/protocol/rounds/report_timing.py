@@ -89,6 +89,12 @@ class ReportTiming:
             < self.run.attempt.upload_deadline - reported_at
         ]
 
+    def needs_extension(self, positions: Iterable[int]) -> bool:
+        """Whether a plan that is measured now leaves an upload less than its usual reserve."""
+        seconds = max([self.queue_seconds, *map(self.estimate_upload_seconds, positions)])
+        reserve_seconds = self.view.pacing.small_sum_seconds + _UPLOAD_RESERVE_FACTOR * seconds
+        return self.now + reserve_seconds > self.run.attempt.upload_deadline
+
     def list_late_uploads(self, positions: Collection[int], deadline: float) -> list[int]:
         """Return the sites whose uploads would miss `deadline` if a plan were measured now."""
         # If the queue is that long, the nodes are too slow for any attempt.

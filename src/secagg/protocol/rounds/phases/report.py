@@ -240,7 +240,9 @@ class ReportPlanner(PhasePlanner):
             state = self._record_timing(timing)
             exclusions = collection.list_exclusions(now) | absent
             deadline = run.attempt.get_extended_deadline(now)
-            late_positions = self._list_delayed_uploads(timing, left_out, deadline)
+            timely_sites = [] if run.is_early else self._list_timely_sites(timing)
+            timely_sites = [item for item in timely_sites if item not in left_out]
+            late_positions = timing.list_late_uploads(timely_sites, deadline)
             if late_positions and self._awaited_sites is None:
                 message = abort_messages.describe_deferral(run.context, late_positions)
                 reporters = collection.answers.keys() - absent.keys()
@@ -248,9 +250,7 @@ class ReportPlanner(PhasePlanner):
             exclusions |= left_out
             answers = self._select_answers(ReportAnswer).items()
             bundles = {key: item.bundle for key, item in answers if key not in exclusions}
-            # The small sums precede the uploads, and may take longer than a heartbeat.
-            deadline = run.attempt.upload_deadline - view.pacing.small_sum_seconds / 2
-            is_extended = bool(self._list_delayed_uploads(timing, left_out, deadline))
+            is_extended = bool(timely_sites) and timing.needs_extension(timely_sites)
             return transitions.close_reports(
                 state,
                 run,
@@ -274,15 +274,6 @@ class ReportPlanner(PhasePlanner):
             for position, reported_at in (self._report_times | timed_out).items()
         )
         return replace(state, last_training_seconds=max(durations, default=0.0))
-
-    def _list_delayed_uploads(
-        self, timing: ReportTiming, left_out: Collection[int], deadline: float
-    ) -> list[int]:
-        """Return the sites that would miss `deadline` only because of the wait for trainers."""
-        if timing.run.is_early:
-            return []
-        positions = [item for item in self._list_timely_sites(timing) if item not in left_out]
-        return timing.list_late_uploads(positions, deadline)
 
     def _select_exclusions(
         self, view: StateView, positions: set[int]
