@@ -7,3 +7,5 @@
   recovery replaces them.
 - **Cost:** See the decision.
 - **Test:** `test_quorum_replaces_recorded_tags_of_another_restore`, `test_history_that_a_known_recovery_has_ended_is_refused`.
+- **Reproduction:** The original script passed with this fix. Since the fix of LOSS-82, its second restore waits, because the empty replica did not
+  run during the command. A copy starts that replica first, with the same trigger and check, and passed three times.
