@@ -7,3 +7,8 @@
   still gets 0, which the manual now says.
 - **Test:** `tests/integration/test_job_evaluation.py`: `test_sum_has_the_state_and_the_newest_version_of_its_job`.
 - **Cost:** `TaskRequest.version` is a new field.
+
+## Other parts of PROM-107
+
+`load_model("production")` raised a `TypeError`, and now names the remedy (`tests/integration/test_tags.py`). Most other misleading messages and steps of the manual remain open;
+`test_invalid_prefix_is_explained_without_a_regular_expression` is an expected failure for one of them.

@@ -15,3 +15,4 @@
   result (WRONG-27), and a model file does not mark buffers.
   `test_only_user_of_a_large_buffer_with_an_unknown_name_is_no_outlier` is an expected failure.
 - **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.
+- **Still open:** `test_only_site_that_trains_a_large_head_needs_no_signed_limit` is the expected failure.

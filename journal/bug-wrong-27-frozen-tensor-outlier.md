@@ -18,3 +18,4 @@
   decides both alike, and the first must be counted. The same holds for an integer tensor that counts a category which only that site has, and for a constant buffer of any name.
   Only outside knowledge separates them, such as a signed `max_update_norm`.
 - **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.
+- **Still open:** `test_large_buffer_does_not_hide_an_outlier_in_a_statistic` is the expected failure.

@@ -37,3 +37,4 @@
 - **Test:** In `tests/deterministic/test_outlier_retries.py`, `test_retry_excludes_listed_outliers_beside_large_sites` and
   `test_outliers_are_excluded_if_they_and_large_sites_are_a_majority`, whose second case is an expected failure. The finder's case passes on real processes.
 - **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.
+- **Still open:** `test_outliers_beside_large_sites_are_left_out` is the expected failure.

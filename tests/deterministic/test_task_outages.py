@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import math
 import time
 from dataclasses import replace
 from types import SimpleNamespace
@@ -14,21 +15,25 @@ from secagg.administration.authority.groups import form_groups
 from secagg.administration.queries.tasks import list_task_records
 from secagg.concurrency import Notifier
 from secagg.coordinator.tasks.service import TaskService
-from secagg.protocol.messages import SharesAnswer
+from secagg.protocol.messages import Confirmation, SharesAnswer
 from secagg.protocol.tasks import transitions
 from secagg.protocol.tasks.messages import LayoutAnswer
 from secagg.protocol.tasks.records import TaskExclusion
 from secagg.site.rounds.guard import Guard
 from secagg.site.tasks.duty import TaskDuty
+from secagg.site.window_clock import WindowClock
 from tests.deterministic import faults
+from tests.deterministic.environment import get_process_loop
 from tests.deterministic.federation import Layout
 from tests.deterministic.schedules import FOREVER_SECONDS
 from tests.deterministic.test_base_changes import set_policy
+from tests.deterministic.test_promise_limits import mark_known_failure
 from tests.deterministic.test_tasks import (
     ALL_SITES,
     allow_round_failures,
     commit,
     inject_once,
+    list_excluded,
     open_running_world,
 )
 
@@ -57,6 +62,52 @@ def test_task_survives_a_restart_of_all_nodes(outage_seconds):
         inject_once(world, SharesAnswer, crash_nodes)
 
         assert world.run_task() == ALL_SITES
+
+
+@mark_known_failure("LOSS-95: only the leader's memory holds the uploads of a task")
+def test_upload_of_a_site_that_has_left_survives_a_failover():
+    with open_running_world() as world:
+        allow_round_failures(world)
+
+        def crash_site_and_leader():
+            faults.crash(world, world.sites[4], FOREVER_SECONDS)
+            faults.crash(world, world.leader, FOREVER_SECONDS)
+
+        inject_once(world, Confirmation, crash_site_and_leader)
+        survivors = world.run_task()
+
+    if 4 not in survivors:
+        pytest.fail("the task omits site 4, whose upload was complete")
+
+
+@mark_known_failure("PROM-106: a sum holds only whole groups")
+def test_absent_site_costs_no_other_site():
+    with open_running_world() as world:
+        allow_round_failures(world)
+        faults.crash(world, world.sites[4], FOREVER_SECONDS)
+        survivors = world.run_task()
+
+    if survivors != ALL_SITES - {4}:
+        pytest.fail(f"{survivors=}, expected every running site")
+
+
+def test_site_withdraws_from_a_task_when_its_window_closes(monkeypatch):
+    with open_running_world() as world:
+        allow_round_failures(world)
+        closes_at = world.now + 10
+
+        def get_open_seconds(clock):
+            has_window = get_process_loop().machine is world.sites[4]
+            return max(0.0, closes_at - world.now) if has_window else math.inf
+
+        monkeypatch.setattr(WindowClock, "open_seconds", property(get_open_seconds))
+        world.seconds_by_site[4] = 30.0
+
+        record = world.wait_for_record(world.submit_task(accepts_disclosure=True))
+
+        assert world.call_counts[record.request.task_id, 4] == 1
+        assert world.check_result(record) == ALL_SITES - {4}
+        assert list_excluded(record, TaskExclusion.UNAVAILABLE) == {4}
 
 
 def test_site_learns_the_missing_name_although_the_task_fails(monkeypatch):

@@ -171,5 +171,7 @@ def test_client_lists_and_loads_versions_inside_an_event_loop(create_deployment,
         client.load_model(3)
     with pytest.raises(ConfigurationError, match="at most one of version=1 and tag='production'"):
         client.load_model(1, tag="production")
+    with pytest.raises(ConfigurationError, match="pass a tag as tag=NAME"):
+        client.load_model("production")
     with pytest.raises(SecaggError, match="has no job='other'"):
         secagg.Client(client.directory, job="other").list_tags()

@@ -287,6 +287,12 @@ class TestOneFaultySite:
         [record] = cluster.run_round()
         assert (record.version, get_duration(record)) == (1, 0)
 
+    @pytest.mark.xfail(strict=True, reason="PROM-95: the reported set is final before decryption")
+    def test_sender_of_undecryptable_shares_costs_no_attempt(self, monkeypatch):
+        corrupt_report_shares(monkeypatch, 1, is_decryptable=False)
+
+        assert [record.version for record in create_cluster(8, 6).run_round()] == [1]
+
     @pytest.mark.parametrize("sizes", SMALL_SIZES)
     def test_sender_of_undecryptable_shares_is_named_and_omitted(self, monkeypatch, sizes):
         corrupt_report_shares(monkeypatch, 1, is_decryptable=False)

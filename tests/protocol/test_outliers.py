@@ -667,3 +667,32 @@ def test_limits_disclose_no_size_of_fewer_sites_than_a_version_needs(active_coun
     small = derive_limits({"weight": 1e-3, "sample_count": 100})
 
     assert derive_limits({"weight": 0.5, "sample_count": 700_000}) == small
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-27: the buffer sets the median of the norms")
+def test_large_buffer_does_not_hide_an_outlier_in_a_statistic():
+    model = {"weight": np.ones(2500), "running_mean": np.ones(8), "running_var": np.ones(8)}
+    healthy = {"weight": 1e-3, "running_mean": 1e-3, "running_var": 1e5}
+    rows = [healthy | {"running_mean": 1e5}] + [healthy] * 5
+
+    assert publish_changes(Federation(model, 6), rows.__getitem__) == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-48: large sites and outliers form the median")
+def test_outliers_beside_large_sites_are_left_out():
+    federation = Federation({"weight": np.zeros(100)}, 9)
+    rows = [{"weight": 1e-4}] * 4 + [{"weight": 0.2}] * 2 + [{"weight": 1e-4}] * 3
+    publish_changes(federation, rows.__getitem__)
+    rows[6:] = [{"weight": 1.2}] * 3
+
+    assert publish_changes(federation, rows.__getitem__) == [6, 7, 8]
+
+
+@pytest.mark.xfail(strict=True, reason="PROM-32: its sizes equal those of a diverged site")
+def test_only_site_that_trains_a_large_head_needs_no_signed_limit():
+    weights = np.linspace(-1, 1, 64)
+    model = {"head": 0 * weights, "trunk": 0.08 * weights, "variance": np.ones(8)}
+    common = {"trunk": 1.0, "variance": 1e5}
+    rows = [common | {"head": 1e5, "sample_count": 20}] + [common] * 9
+
+    assert publish_changes(Federation(model, 10), rows.__getitem__) == []

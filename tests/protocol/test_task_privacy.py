@@ -216,6 +216,24 @@ def test_sample_needs_two_sites_outside_its_largest_organization():
         task.create_context(range(10))
 
 
+@pytest.mark.xfail(strict=True, reason="HANG-120: two attempts cannot isolate one of four groups")
+def test_site_that_masks_wrongly_does_not_fail_a_private_task(monkeypatch):
+    task, mask_data = MemoryTask(12, privacy=create_privacy("counts[3]=1")), participant.mask_data
+    answer_request = participant.TaskParticipant.answer_request
+
+    def mask_wrongly(data, seeds):
+        return bytes(len(mask_data(data, seeds)))
+
+    def answer_as_site(self, request):
+        is_faulty = self.context.sites[self.position].site_id == "site-11"
+        monkeypatch.setattr(participant, "mask_data", mask_wrongly if is_faulty else mask_data)
+        return answer_request(self, request)
+
+    monkeypatch.setattr(participant.TaskParticipant, "answer_request", answer_as_site)
+
+    assert task.run().failure is None
+
+
 def test_corrupt_sums_cost_each_site_at_most_two_uploads(monkeypatch):
     task, uploaded_runs = MemoryTask(12, privacy=create_privacy("counts[3]=1")), set()
     monkeypatch.setattr(participant, "mask_data", lambda data, seeds: bytes(len(data) + 28))

@@ -300,6 +300,11 @@ def test_injected_violation_is_reported(name):
     assert any(violation.startswith(expected_prefix) for violation in violations), violations
 
 
+@pytest.mark.xfail(strict=True, reason="TEST-8: the checker does not ask for the abort's cause")
+def test_first_deferral_without_a_slow_link_or_a_long_trainer_is_reported():
+    assert check_history(events.History(ALLOWED["deferral_in_the_first_round"]), LIMITS)
+
+
 @pytest.mark.parametrize("name", ALLOWED)
 def test_allowed_history_has_no_violation(name):
     assert check_history(events.History(ALLOWED[name]), LIMITS) == []

@@ -97,6 +97,16 @@ def test_invalid_config_is_refused_without_its_values(tmp_path, destinations, ex
     assert SECRET not in "".join(traceback.format_exception(error.value))
 
 
+@pytest.mark.xfail(strict=True, reason="PROM-107: the message is that of the decoder")
+def test_invalid_prefix_is_explained_without_a_regular_expression(tmp_path):
+    path = write_archive_config(tmp_path, [FIRST, SECOND | {"prefix": "pilot data"}])
+
+    with pytest.raises(ConfigurationError, match="prefix") as error:
+        read_archive_config(path)
+
+    assert "regex" not in str(error.value)
+
+
 def test_config_is_private(tmp_path):
     path = write_archive_config(tmp_path, [FIRST, SECOND])
     assert SECRET not in repr(read_archive_config(path))

@@ -160,6 +160,15 @@ def test_whole_models_without_a_prefetch_delay_no_report(seed):
     assert get_longest_wait([site for site in sites if site.rate == SLOW_RATE]) == 0
 
 
+@pytest.mark.xfail(strict=True, reason="TEST-9: the wait of a site that never trained is bounded")
+def test_whole_models_without_a_prefetch_have_a_low_peak():
+    sites = create_sites()
+    for site in sites:
+        site.holds_model = site.has_trained or site.rate <= SLOW_RATE
+
+    assert get_peak_gbps(run_downloads(sites)) < 3
+
+
 @pytest.mark.parametrize(("has_prefetch", "max_seconds"), [(False, 0), (True, 5)])
 def test_fast_links_alone_wait_only_while_a_slow_one_is_expected(has_prefetch, max_seconds):
     sites = create_sites(site_counts={12_500_000: 300, 2_500_000: 100})

@@ -12,6 +12,7 @@ from time import time as get_wall_time
 from typing import Any
 
 import msgspec
+from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from secagg.administration.authority.record import read_authority_state
@@ -250,12 +251,28 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
             report.problems.append(create_unknown_storage_problem(node.name))
         if node.certificate_expiry:
             report.problems += list_certificate_problems(node.name, node.certificate_expiry)
-    report.problems += own_problems
+    report.problems += own_problems + _list_operator_problems(client, federation)
     # The leader and a local file can both show that a node's certificate ends.
     report.problems = sorted(dict.fromkeys(report.problems), key=lambda item: -item.severity.level)
     report.verdict = compute_verdict(report.problems)
     report.warnings = [problem.description for problem in report.problems]
     return report
+
+
+def _list_operator_problems(
+    client: ClusterClient, federation: FederationDirectory
+) -> list[Problem]:
+    """Only the authority's record has the certificates of the other operators."""
+    if not os.access(federation.authority_path, os.R_OK):
+        return []
+    return [
+        problem
+        for name, pem in read_authority_state(federation.authority_path).operators.items()
+        if name != client.directory.config.name
+        for problem in list_certificate_problems(
+            name, x509.load_pem_x509_certificate(pem).not_valid_after_utc
+        )
+    ]
 
 
 def _add_history_problem(report: StatusReport, cause: str) -> None:
@@ -321,6 +338,8 @@ async def _add_leader_status(
         )
     try:
         head = await client.get_head()
+        if head.manifest.version > status.head_version:  # That attempt has published meanwhile.
+            report.attempt = None
         report.head_version, report.head_digest = head.manifest.version, head.digest.hex()
     except ProtocolError as error:
         _add_history_problem(report, str(error))

@@ -82,6 +82,8 @@ def _describe_version(manifest: Manifest, tags: dict[str, Tag]) -> VersionInfo:
 def _select_version(version: int | None, tag: str | None) -> int | str | None:
     if version is not None and tag is not None:
         raise ConfigurationError(f"pass at most one of version={version!r} and tag={tag!r}")
+    if isinstance(version, str):
+        raise ConfigurationError(f"version={version!r} is not an integer; pass a tag as tag=NAME")
     return tag if version is None else operator.index(version)
 
 

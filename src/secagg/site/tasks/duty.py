@@ -217,8 +217,9 @@ class TaskDuty:
         # With a deadline of its choice, a coordinator could leave only one site time for its data.
         timeout_seconds = request.timeout_seconds
         call = TaskCall(request, time.time() + timeout_seconds, self._job)
+        open_seconds = self._job.link.clock.open_seconds
         try:
-            async with asyncio.timeout(timeout_seconds):
+            async with asyncio.timeout(min(timeout_seconds, open_seconds)):
                 await (self._claim_evaluation if task.signed_policy else self._claim_task)(task)
                 await self._record_event(
                     "task_compute",
@@ -229,6 +230,9 @@ class TaskDuty:
                 logger.info("running task %s (%s)", request.name, self.task_id.hex())
                 values = await self._call_function(functions, call)
         except TimeoutError:
+            if open_seconds < timeout_seconds:
+                logger.warning("withdrawing from task %s: the site has closed", request.name)
+                raise _DeclinedTaskError(TaskExclusion.UNAVAILABLE) from None
             logger.error("task %s has no result after %.1f s", request.name, timeout_seconds)
             raise _DeclinedTaskError(TaskExclusion.TIMED_OUT) from None
         if values is not None and request.privacy is None:

@@ -1,0 +1,101 @@
+"""The report of `secagg status`, collected from a cluster in virtual time."""
+
+import asyncio
+
+import pytest
+
+from secagg.administration.authority.operators import create_operator
+from secagg.administration.monitoring import report as reports
+from secagg.administration.monitoring.report import collect_report
+from secagg.identity import renewal
+from secagg.protocol.verdict import ProblemCode
+from tests.deterministic import faults
+from tests.deterministic.federation import Layout
+from tests.deterministic.schedules import FOREVER_SECONDS
+from tests.deterministic.task_world import open_task_world
+from tests.deterministic.test_base_changes import call_client
+from tests.deterministic.test_promise_limits import mark_known_failure
+from tests.deterministic.world import open_world
+
+LAYOUT = Layout(site_count=5, sample_size=5, min_survivors=3)
+
+
+def get_report(world):
+    return call_client(world, lambda client: collect_report(client, world.federation.path))
+
+
+def list_expiry_warnings(world):
+    problems = get_report(world).problems
+    return " ".join(
+        item.description for item in problems if item.code is ProblemCode.CERTIFICATE_EXPIRING
+    )
+
+
+def test_attempt_that_publishes_during_the_report_is_not_shown_as_open(monkeypatch):
+    get_head = reports.ClusterClient.get_head
+
+    async def get_later_head(client):
+        while world.checker.head_version < 2:
+            await asyncio.sleep(0.1)
+        return await get_head(client)
+
+    with open_world(0, LAYOUT) as world:
+        world.wait_for_version(1, 100)
+        assert world.run_for(100, lambda: world.phase == "report")
+        monkeypatch.setattr(reports.ClusterClient, "get_head", get_later_head)
+
+        report = get_report(world)
+
+        assert (report.head_version, report.attempt) == (2, None)
+
+
+def test_expiring_certificate_of_another_operator_is_a_warning(monkeypatch, tmp_path):
+    with open_world(0, LAYOUT) as world:
+        world.wait_for_version(1, 100)
+        create_operator(world.federation, "second-operator", tmp_path / "operator")
+        assert not list_expiry_warnings(world)
+        monkeypatch.setattr(renewal, "is_expiring", lambda expiry: True)
+
+        assert "second-operator" in list_expiry_warnings(world)
+
+
+@mark_known_failure("PROM-109: only the leader's memory holds the sites' expiry times")
+def test_expiring_certificate_of_an_offline_site_is_a_warning(monkeypatch):
+    monkeypatch.setattr(renewal, "EXPIRY_WARNING_PERIOD", 100 * renewal.EXPIRY_WARNING_PERIOD)
+    with open_world(0, LAYOUT) as world:
+        world.wait_for_version(1, 100)
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+        assert world.sites[0].name in list_expiry_warnings(world)
+        faults.crash(world, world.sites[0], FOREVER_SECONDS)
+        faults.crash(world, world.leader, 5)
+        world.run_for(60)
+        warnings = list_expiry_warnings(world)
+
+    if world.sites[0].name not in warnings:
+        pytest.fail("no warning names the offline site")
+
+
+@mark_known_failure("WRONG-70: such a site reports that it is open for 0 s")
+def test_site_without_a_trainer_is_not_listed_as_closed():
+    with open_task_world(0, Layout(site_count=5, sample_size=4, min_survivors=3)) as world:
+        world.sites_without_trainer = {0}
+        world.checker.is_exclusion_allowed = True
+        world.wait_for_version(1, 100)
+        report = get_report(world)
+
+    if report.closed_site_ids:
+        pytest.fail(f"{report.closed_site_ids=}, although no site has a window")
+
+
+@mark_known_failure("PROM-96: a site stays with a replica that is not slow enough for a verdict")
+def test_slower_replica_has_fewer_sites():
+    with open_world(0, Layout(site_count=9, round_seconds=60, back_to_back=False)) as world:
+        world.wait_for_version(1, 100)
+        before = max(get_report(world).nodes, key=lambda node: node.site_count)
+        machine = next(node for node in world.nodes if node.name == before.name)
+        machine.set_link_rate(machine.nominal_bytes_per_second / 3)
+        world.wait_for_version(3, 200)
+        [after] = [node for node in get_report(world).nodes if node.name == before.name]
+
+    if after.site_count >= before.site_count:
+        pytest.fail(f"{after.name} keeps {after.site_count} sites at a third of its peers' rate")
