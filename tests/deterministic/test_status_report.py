@@ -88,14 +88,14 @@ def test_site_without_a_trainer_is_not_listed_as_closed():
 
 
 @mark_known_failure("PROM-96: a site stays with a replica that is not slow enough for a verdict")
-def test_slower_replica_has_fewer_sites():
-    with open_world(0, Layout(site_count=9, round_seconds=60, back_to_back=False)) as world:
+def test_slower_replica_has_its_share_of_the_sites():
+    with open_world(0, Layout(site_count=12, round_seconds=60, back_to_back=False)) as world:
         world.wait_for_version(1, 100)
-        before = max(get_report(world).nodes, key=lambda node: node.site_count)
-        machine = next(node for node in world.nodes if node.name == before.name)
+        name = max(get_report(world).nodes, key=lambda node: node.site_count).name
+        machine = next(node for node in world.nodes if node.name == name)
         machine.set_link_rate(machine.nominal_bytes_per_second / 3)
         world.wait_for_version(3, 200)
-        [after] = [node for node in get_report(world).nodes if node.name == before.name]
+        [node] = [node for node in get_report(world).nodes if node.name == name]
 
-    if after.site_count >= before.site_count:
-        pytest.fail(f"{after.name} keeps {after.site_count} sites at a third of its peers' rate")
+    if node.site_count > 2:
+        pytest.fail(f"{name} has {node.site_count} of 12 sites, and a seventh of the capacity")
