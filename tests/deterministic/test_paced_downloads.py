@@ -20,6 +20,8 @@ def run_third_round(monkeypatch, restarts_node):
     monkeypatch.setattr("secagg.site.models.downloads.MIN_QUEUED_BYTES", 2**18)
     monkeypatch.setattr(download_pacer, "_MIN_RATE", 1e4)
     monkeypatch.setattr(rate_reservations, "_MAX_RATE_FRACTION", 1.0)
+    # The two runs would otherwise differ by up to 1.5 s through the jitter of their reconnections.
+    monkeypatch.setattr("random.uniform", lambda low, high: high)
     with open_world(0, LAYOUT) as world:
         world.checker.max_error = 2e-4
         world.workload.max_training_seconds = 1.0
