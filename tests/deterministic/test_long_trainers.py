@@ -51,6 +51,14 @@ def list_outcomes(world):
     return [(record.abort_reason, record.has_early_plan) for record in world.checker.attempts]
 
 
+@pytest.mark.xfail(strict=True, reason="PROM-89: a first round has no forecast for an early plan")
+def test_long_trainer_beside_a_slow_link_costs_no_attempt_in_the_first_round():
+    with open_mixed_world({LONG_TRAINER: LONG_SECONDS}) as world:
+        world.wait_for_version(1, 300)
+
+    assert len(world.checker.attempts) == 1
+
+
 def test_first_round_defers_its_uploads_and_later_rounds_end_with_the_long_trainer():
     with open_mixed_world({LONG_TRAINER: LONG_SECONDS}) as world:
         world.wait_for_version(3, 300)
