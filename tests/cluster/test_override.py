@@ -193,7 +193,11 @@ def test_recovery_completes_after_a_power_loss_at_each_step(replicas, killed_ind
         start_replicas(chosen, wiped)
         start_replicas(absent)
     else:  # Its new supervisor cannot tell whether the disk has served since the command.
-        start_replicas(*replicas)
+        chosen.start()
+        wiped.start()
+        chosen.wait_for_reason("an absent replica may hold a later history")
+        assert_no_member_starts(chosen, wiped)
+        start_replicas(absent)
 
     assert_all_are_voters(replicas, {"key": b"1", "recovery": b"1"})
 

@@ -112,6 +112,7 @@ def test_state_is_that_of_the_last_success_or_restore(seed, has_hard_links, tmp_
         retained_states = {*map(read_generation, agent.generations.list_generations()), expected}
         assert retained_states - {None} == accepted_states - {None}
         assert list((tmp_path / "trainer").glob(".*")) == [] and own_path.exists()
+        assert not list(tmp_path.rglob("*.tmp"))
         assert len(list(tmp_path.glob("generations/pending-*"))) <= 1
 
 
