@@ -256,6 +256,75 @@ def test_pending_state_does_not_replace_what_the_owner_put_there(expected, tmp_p
     assert Agent(tmp_path).read_state() == expected
 
 
+def update_backup(source_path, backup_path):
+    """Like `rsync -a`, this deletes nothing."""
+    shutil.copytree(source_path, backup_path, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_repeated_backup_restores_the_state_of_its_last_run(seed, tmp_path):
+    generator = random.Random(seed)
+    (site_path := tmp_path / "site").mkdir()
+    run_calls(site_path, 1)
+    agent, copy_indexes = Agent(site_path), itertools.count()
+
+    def read_restored_state(path):
+        shutil.copytree(path, copy_path := tmp_path / str(next(copy_indexes)))
+        Agent(copy_path)
+        return [StateFile(name).read_state(copy_path / "trainer") for name in STATE_FILE_NAMES]
+
+    def check_backup():
+        if generator.randrange(3) == 0:
+            update_backup(site_path, tmp_path / "backup")
+            assert read_restored_state(tmp_path / "backup") == read_restored_state(site_path)
+
+    for version in range(8):
+        context = agent.begin_call(version)
+        for index in range(generator.randrange(3)):
+            StateFile(CUSTOM_STATE_NAME).write_state(context, b"%d.%d" % (version, index))
+            check_backup()
+        verdicts = generator.choices(["return", "upload", "outlier"], k=generator.randrange(3))
+        for verdict in verdicts:
+            if verdict == "upload":
+                agent.store.commit_call()
+            else:
+                agent.store.record_outcome(has_succeeded=verdict == "return")
+            check_backup()
+        if verdicts[-1:] == ["upload"] and generator.randrange(2):
+            save_state(context, b"%d.late" % version)
+            check_backup()
+        if generator.randrange(3):
+            agent.store.end_call()
+        else:
+            agent = Agent(site_path)
+        check_backup()
+
+
+@pytest.mark.parametrize("number", [0, 1])
+def test_outdated_marker_of_release_0_4_in_a_backup_reverts_nothing(number, tmp_path):
+    run_calls(tmp_path, 4)
+    (marker_path := tmp_path / "generations" / f"open-call-{number}").touch()
+    os.utime(marker_path, (0, 0))
+
+    assert Agent(tmp_path).read_state() == b"00000003"
+
+
+@pytest.mark.parametrize("has_lost_disk", [False, True])
+def test_backup_that_is_restored_after_an_interrupted_call_is_loaded(has_lost_disk, tmp_path):
+    (site_path := tmp_path / "site").mkdir()
+    run_calls(site_path, 2)
+    update_backup(site_path, tmp_path / "backup")
+    run_calls(site_path, 4)
+    if has_lost_disk:
+        shutil.rmtree(site_path)
+        site_path.mkdir()
+    save_state(Agent(site_path).begin_call(), b"interrupted")
+
+    update_backup(tmp_path / "backup", site_path)
+
+    assert load_state(Agent(site_path).begin_call()) == b"00000001"
+
+
 def test_snapshot_outlasts_a_commit(tmp_path):
     agent, snapshots = Agent(tmp_path), []
     for data in (b"1", b"2"):

@@ -15,6 +15,7 @@ from typing import BinaryIO
 
 from secagg.errors import ConfigurationError, SecaggError
 from secagg.site.processes.ranks import is_further_rank
+from secagg.site.trainers.success_marker import approve_late_write
 from secagg.site.training import StateView, TrainContext
 from secagg.storage.files import write_durably
 
@@ -116,6 +117,7 @@ class StateFile:
         content[:DIGEST_BYTES] = digest = hashlib.sha256(content[DIGEST_BYTES:]).digest()
         if view is not None:
             _require_open_call(view)
+            approve_late_write(view.directory / self._name, digest)
             write_durably(view.directory / self._name, content)
         elif directory is not None:
             write_durably(directory / self._name, content)

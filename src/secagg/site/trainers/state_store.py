@@ -4,7 +4,7 @@ Invariant: the state files in `data/trainer` are those of a successful call. A c
 pending directory, `data/generations/pending-*`, which no other reader opens. After a failed call
 that directory gets a new name, so neither a late write nor a failed deletion reaches a later call.
 
-A marker in the pending directory says that its files are to be committed. The next holder of the
+A `SuccessMarker` says which of that directory's files are to be committed. The next holder of the
 job's lock therefore completes an interrupted commit, and discards everything else. The marker
 names the state that the files replace, so that they never replace a backup that the owner restored.
 
@@ -21,7 +21,6 @@ import threading
 from pathlib import Path
 
 from secagg.errors import ConfigurationError
-from secagg.site.trainer_state import STATE_FILE_NAMES
 from secagg.site.trainers.state_generations import (
     Generation,
     StateGenerations,
@@ -29,26 +28,26 @@ from secagg.site.trainers.state_generations import (
     link_file,
     list_state_files,
 )
+from secagg.site.trainers.success_marker import (
+    SuccessMarker,
+    clear_marker,
+    read_marker,
+    write_marker,
+)
 from secagg.site.training import StateView
-from secagg.storage.files import create_directory, sync_directory, write_durably
+from secagg.storage.files import create_directory, sync_directory
 
 logger = logging.getLogger(__name__)
 
 _PENDING_PREFIX = "pending-"
 _SNAPSHOT_PREFIX = "snapshot-"
-_SUCCESS_MARKER_NAME = "succeeded"
 _REVERT_PREFIX = "open-call-"
 """The number of the generation to return to follows. Release 0.4.0 had one during each call."""
 _LEGACY_FAILURE_MARKER_NAME = "previous-call-failed"
 
 
-def _describe_files(directory: Path) -> dict[str, bytes]:
-    """Return a line for each state file that may exist, by its name."""
-    identities = identify_state(directory)
-    return {
-        name: f"{name} {identities[name][0].hex() if name in identities else 'absent'}".encode()
-        for name in STATE_FILE_NAMES
-    }
+def _read_digests(directory: Path) -> dict[str, bytes]:
+    return {name: digest for name, (digest, _) in identify_state(directory).items()}
 
 
 class StateStore:
@@ -64,6 +63,7 @@ class StateStore:
         self._directory = self.generations.directory
         self._lock = threading.RLock()
         self._pending_directory = self._create_path(_PENDING_PREFIX)
+        self._call_id = ""
         self._needs_recovery = False
         self._has_succeeded = True
         """Whether the latest call's state is to be kept."""
@@ -83,12 +83,12 @@ class StateStore:
             if (legacy_path := self._directory / _LEGACY_FAILURE_MARKER_NAME).exists():
                 self._has_succeeded = False
                 legacy_path.unlink()
-            for path in self._directory.glob(f"{_PENDING_PREFIX}*"):
-                if (path / _SUCCESS_MARKER_NAME).exists() and self._is_committable(path):
-                    self._commit_files(path)
-                    (path / _SUCCESS_MARKER_NAME).unlink()
-                else:
+            marker = read_marker(self._directory)
+            if paths := {path.name: path for path in self._directory.glob(f"{_PENDING_PREFIX}*")}:
+                path = paths.get(marker.directory_name) if marker else None
+                if not (marker and path and self._complete_commit(path, marker)):
                     self._has_succeeded = False
+            clear_marker(self._directory)
             self._delete_directories(_SNAPSHOT_PREFIX)
             self._replace_pending_directory()
             self.generations.separate_current_files()
@@ -102,11 +102,12 @@ class StateStore:
             if self._has_succeeded:
                 self._commit_pending_files()  # A thread may save after its call has returned.
             has_failed = not self._has_succeeded
-            self._delete_marker()
+            clear_marker(self._directory)
             with contextlib.suppress(OSError):  # Only a trainer that saves needs the directory.
                 create_directory(self._pending_directory)
             self._has_succeeded = False
             self._is_call_open = True
+            self._call_id = secrets.token_hex(8)
             self._base_version = base_version
             view = StateView(self.generations.trainer_directory, self._pending_directory)
             return view, has_failed
@@ -118,7 +119,7 @@ class StateStore:
             if has_succeeded:
                 self._create_marker()
             else:
-                self._delete_marker()
+                clear_marker(self._directory)
                 self._repair_state()
 
     def commit_call(self) -> None:
@@ -144,7 +145,7 @@ class StateStore:
                     logger.error("discarding the state of a call that is not counted: %s", error)
                     self._has_succeeded = False
             if not self._has_succeeded:
-                self._delete_marker()
+                clear_marker(self._directory)
                 self._repair_state()
                 self._replace_pending_directory()
             self._is_call_open = False
@@ -166,26 +167,30 @@ class StateStore:
             return StateView(self.generations.trainer_directory, path, is_snapshot=True)
 
     def _create_marker(self) -> None:
-        path = self._pending_directory / _SUCCESS_MARKER_NAME
+        path = self._pending_directory
         try:
-            content = b"\n".join(_describe_files(self.generations.trainer_directory).values())
-            if not path.exists() or path.read_bytes() != content:
-                write_durably(path, content)
+            current = _read_digests(self.generations.trainer_directory)
+            marker = SuccessMarker(path.name, self._call_id, _read_digests(path), current)
+            write_marker(self._directory, marker)
         except OSError:
-            if list_state_files(path.parent):
+            if list_state_files(path):
                 raise
 
-    def _is_committable(self, directory: Path) -> bool:
-        """Whether each file replaces what the marker names, or is already current."""
-        lines = (directory / _SUCCESS_MARKER_NAME).read_bytes().splitlines()
-        lines += _describe_files(directory).values()
-        current = _describe_files(self.generations.trainer_directory)
-        return all(current[path.name] in lines for path in list_state_files(directory))
-
-    def _delete_marker(self) -> None:
-        if (path := self._pending_directory / _SUCCESS_MARKER_NAME).exists():
-            path.unlink()
-            sync_directory(path.parent)
+    def _complete_commit(self, directory: Path, marker: SuccessMarker) -> bool:
+        """Commit the approved files if none is missing, and each replaces what `marker` names."""
+        pending = _read_digests(directory)
+        for name, digest in list(pending.items()):
+            if not marker.is_file_approved(directory / name, digest):
+                (directory / name).unlink()
+                del pending[name]
+        current = _read_digests(self.generations.trainer_directory)
+        for name, digest in (marker.approved_digests | pending).items():
+            is_current = current.get(name) in (digest, marker.approved_digests.get(name, digest))
+            is_replaced = name in pending and current.get(name) == marker.replaced_digests.get(name)
+            if not (is_current or is_replaced):
+                return False
+        self._commit_files(directory)
+        return True
 
     def _commit_pending_files(self) -> None:
         self._create_marker()
@@ -228,9 +233,20 @@ class StateStore:
         self._apply_revert_markers()
         self._revert_number = None
 
+    def _is_outdated(self, revert_marker_path: Path, number: int) -> bool:
+        """A backup may retain the marker of a call after which later generations were recorded."""
+        if not (generations := self.generations.list_generations()):
+            return False
+        if number:
+            return number < generations[-1].number
+        return revert_marker_path.stat().st_mtime < generations[-1].path.stat().st_mtime
+
     def _apply_revert_markers(self) -> None:
         for marker_path in self._directory.glob(f"{_REVERT_PREFIX}*"):
             number = int(marker_path.name.removeprefix(_REVERT_PREFIX))
+            if self._needs_recovery and self._is_outdated(marker_path, number):
+                marker_path.unlink()
+                continue
             generation = Generation(number, self._directory / str(number)) if number else None
             if self._needs_recovery:  # The owner may have replaced the files since then.
                 self.generations.copy_interrupted_state(generation)
