@@ -40,6 +40,6 @@ A late call, or one whose site stops before the limits, is never counted, and no
 - Discarding it was the first plan. But a trainer whose first call fills a cache in its state would be late forever.
 - The last limits that the site has seen do not exist in a healthy federation, where the leader skips them.
 
-So the site applies the outlier rule's factor of 2,500 to its own last upload, or before that to a change of 1 in each value.
+So the site applies the outlier rule's factor of 2,500 to its own last upload. Before that, the state is [provisional](provisional-state.md).
 An abandoned call must not retain its base, so its update's norm is bounded from below by the difference of the two models' norms.
 A smaller divergence is kept, as it would be in a counted call, and the generations remain for that.

@@ -32,6 +32,7 @@ class FakeSite:
         self.has_started, self.may_return = asyncio.Event(), asyncio.Event()
         self.may_return.set()
         self.call_starts = []
+        self.base_value = 5
         self.restart()
 
     def restart(self):
@@ -48,12 +49,12 @@ class FakeSite:
         save_state(context, repr(context.config["change"]).encode())
         self.has_started.set()
         await self.may_return.wait()
-        trained = create_model(5 + context.config["change"])
+        trained = create_model(self.base_value + context.config["change"])
         return Packet(Returned(context.config["count"], {}), memoryview(trained.data))
 
     async def train(self, change, count=10):
         context = dataclasses.replace(self._context, config={"change": change, "count": count})
-        return (await self.client.produce_update(create_model(5), context)).verdicts
+        return (await self.client.produce_update(create_model(self.base_value), context)).verdicts
 
     async def abandon_call(self, change, count):
         self.has_started.clear()
@@ -113,6 +114,77 @@ async def test_call_without_a_verdict_is_compared_with_the_last_upload(
     assert await site.get_next_start() == (change if is_kept else first_change, not is_kept)
     is_replaced = not is_kept and ending in ("release", "late")
     assert site.control.replace_process.call_count == is_replaced
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    ("base_value", "change", "next_base_value", "is_kept"),
+    [
+        pytest.param(0, 1e4, 1e4, True, id="large_scale"),
+        pytest.param(0.01, 1e9, 1e9, True, id="small_initial_model"),
+        pytest.param(0, 1e4, 0, True, id="no_version_yet"),
+        pytest.param(0.002, 1000, 0.003, False, id="small_scale"),
+        pytest.param(0, 1e12, 1, False, id="first_round"),
+    ],
+)
+@run_in_event_loop
+async def test_first_call_without_a_verdict_is_compared_with_the_next_base(
+    base_value, change, next_base_value, is_kept, is_restarted, tmp_path
+):
+    site = FakeSite(tmp_path)
+    site.base_value = base_value
+    (await site.train(change)).release_call()
+    if is_restarted:
+        await site.client.aclose()
+        site.restart()
+    site.base_value = next_base_value
+
+    assert await site.get_next_start() == (change if is_kept else 0, not is_kept)
+    assert site.control.replace_process.call_count == (not is_kept and not is_restarted)
+
+
+@pytest.mark.parametrize("has_upload", [False, True])
+@run_in_event_loop
+async def test_repeated_size_is_left_to_an_attempt(has_upload, tmp_path):
+    """Otherwise a trainer whose first call is slow would never be punctual."""
+    site = FakeSite(tmp_path)
+    if has_upload:
+        await (await site.train(0.01)).accept_call()
+
+    for _ in range(2 + has_upload):
+        (await site.train(1e6)).release_call()
+
+    assert await site.get_next_start() == (1e6, False)
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+@run_in_event_loop
+async def test_outlier_reverts_only_a_provisional_state(is_confirmed, tmp_path):
+    (tmp_path / "trainer").mkdir()
+    save_state(TrainContext("site", 0, 0.0, tmp_path / "trainer"), b"7")
+    site = FakeSite(tmp_path)
+    verdicts = await site.train(100)
+    if is_confirmed:
+        await verdicts.accept_call()
+    await site.client.aclose()
+    site.restart()
+
+    (await site.train(200)).reject_call(is_retained=False)
+
+    assert await site.get_next_start() == (100 if is_confirmed else 7, True)
+    paths = [item.path for item in site.store.generations.list_generations()]
+    assert b"100" in [load_state(TrainContext("site", 0, 0.0, path)) for path in paths]
+
+
+@run_in_event_loop
+async def test_state_that_replaced_a_provisional_one_is_not_reverted(tmp_path):
+    site = FakeSite(tmp_path)
+    await site.train(1e12)
+    await site.client.aclose()
+    save_state(TrainContext("site", 0, 0.0, tmp_path / "trainer"), b"7")
+    site.restart()
+
+    assert await site.get_next_start() == (7, False)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -1,7 +1,8 @@
 """Decides whether each call of a trainer has succeeded, and passes that on to the `StateStore`.
 
 A call that has returned stays open while an attempt may use its update. The latest verdict of an
-attempt holds, and `SizeHistory` gives one where no attempt does.
+attempt holds, and `SizeHistory` gives one where no attempt does. A state that gets neither is
+provisional.
 """
 
 import asyncio
@@ -12,7 +13,9 @@ from dataclasses import replace
 from typing import Any, TypeVar
 
 from secagg.errors import SecaggError
-from secagg.site.trainers.size_history import SizeHistory, UpdateSizes
+from secagg.protocol.vector.model import Model
+from secagg.site.trainers.provisional_states import ProvisionalStates
+from secagg.site.trainers.size_history import SizeHistory, UpdateSizes, measure_model_norm
 from secagg.site.trainers.state_store import StateStore
 from secagg.site.training import TrainContext
 
@@ -54,15 +57,18 @@ class OpenCall:
         self,
         store: StateStore,
         history: SizeHistory,
+        provisional_states: ProvisionalStates,
         queue: _OperationQueue,
         handle_failure: Callable[[], None],
     ) -> None:
         self._store, self._history, self._queue = store, history, queue
+        self._provisional_states = provisional_states
         self._handle_failure: Callable[[], None] | None = handle_failure
         self._sizes: UpdateSizes | None = None
         self._is_released = False
         self._is_presumed_outlier = False
         self.has_succeeded = False
+        self.is_rejected = False
 
     @property
     def has_returned(self) -> bool:
@@ -70,7 +76,9 @@ class OpenCall:
 
     async def record_return(self, sizes: UpdateSizes) -> None:
         self._sizes = sizes
-        self._record_outcome(has_succeeded=self._history.is_within_limits(sizes))
+        if (is_within_limits := self._history.is_within_limits(sizes)) is None:
+            self._queue.submit_operation(functools.partial(self._add_provisional_state, sizes))
+        self._record_outcome(has_succeeded=is_within_limits is not False)
         self._is_presumed_outlier = not self.has_succeeded
         await self._queue.wait_until_idle()
 
@@ -80,16 +88,17 @@ class OpenCall:
 
         def commit_call() -> None:
             self._store.commit_call()
+            self._provisional_states.confirm_states()
             self._history.record_upload(sizes)
 
         self.has_succeeded = True
-        self._is_presumed_outlier = False
+        self._is_presumed_outlier = self.is_rejected = False
         await asyncio.shield(self._queue.submit_operation(commit_call))
 
     def reject_call(self, *, is_retained: bool) -> None:
         if not self._is_released:
             self._record_outcome(has_succeeded=False)
-            self._is_presumed_outlier = False
+            self._is_presumed_outlier, self.is_rejected = False, True
             if not is_retained:
                 self._report_failure()
 
@@ -99,12 +108,17 @@ class OpenCall:
         self._is_released = True
         self._queue.submit_operation(self._store.end_call)
         if self._is_presumed_outlier:
+            self._queue.submit_operation(self._history.discard_reference)
             logger.warning(
                 "the last call counts as failed: no attempt checked its update, which is thousands "
                 "of times as large as this site's usual one"
             )
         if not self.has_succeeded:
             self._report_failure()
+
+    def _add_provisional_state(self, sizes: UpdateSizes) -> None:
+        state_id = self._store.read_state_id(includes_pending=True)
+        self._provisional_states.add_state(state_id, self._store.read_state_id(), sizes.norm)
 
     def _record_outcome(self, *, has_succeeded: bool) -> None:
         self.has_succeeded = has_succeeded
@@ -125,12 +139,13 @@ class CallOutcomes:
         self._store = store
         self._handle_failure = handle_failure
         self._history = SizeHistory(store.generations.directory)
+        self._provisional_states = ProvisionalStates(store.generations.directory)
         self._queue = _OperationQueue()
         self._last_call: OpenCall | None = None
         self._failure_count = 0
         self._is_closed = False
 
-    async def end_last_call(self) -> None:
+    async def end_last_call(self, next_base: Model) -> None:
         """No call may be running."""
         if (call := self._last_call) is not None:
             self._last_call = None
@@ -138,11 +153,38 @@ class CallOutcomes:
             if call.has_succeeded:
                 self._failure_count = 0
         await self._queue.wait_until_idle()
+        if self._provisional_states:
+            operation = functools.partial(self._judge_provisional_state, next_base, call)
+            task = self._queue.submit_operation(operation)
+            if call is not None and call.has_succeeded:  # Its process is still running.
+                task.add_done_callback(self._count_reverted_call)
+            await asyncio.wait([task])
+
+    def _judge_provisional_state(self, next_base: Model, last_call: OpenCall | None) -> bool:
+        is_reverted = self._provisional_states.revert_diverged_state(
+            self._store.read_state_id(),
+            functools.partial(measure_model_norm, next_base),
+            self._store.restore_state,
+            has_caused_outlier=last_call is not None and last_call.is_rejected,
+        )
+        if is_reverted:
+            logger.warning(
+                "an earlier call counts as failed: no attempt checked its update, and either that "
+                "was thousands of times as large as the model, or the next one was an outlier; "
+                "its state remains as the newest generation"
+            )
+        return is_reverted
+
+    def _count_reverted_call(self, task: asyncio.Task[bool]) -> None:
+        if not task.cancelled() and task.exception() is None and task.result():
+            self._count_failure()
 
     async def begin_call(self, context: TrainContext) -> tuple[OpenCall, TrainContext]:
         operation = functools.partial(self._store.begin_call, context.version)
         view, has_failed = await asyncio.shield(self._queue.submit_operation(operation))
-        self._last_call = OpenCall(self._store, self._history, self._queue, self._count_failure)
+        self._last_call = OpenCall(
+            self._store, self._history, self._provisional_states, self._queue, self._count_failure
+        )
         return self._last_call, replace(context, previous_call_failed=has_failed, state_view=view)
 
     async def aclose(self) -> None:

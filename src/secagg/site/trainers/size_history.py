@@ -43,17 +43,24 @@ class SizeHistory:
 
     def record_upload(self, sizes: UpdateSizes) -> None:
         if sizes.norm:  # An idle call says nothing about the site's sizes.
-            self._reference = sizes
-            with contextlib.suppress(OSError):
-                self._path.touch(mode=0o600)
-                self._path.write_bytes(msgspec.json.encode(sizes))
+            self._set_reference(sizes)
 
-    def is_within_limits(self, sizes: UpdateSizes) -> bool:
-        """Without an upload of this model, the reference is a change of 1 in each value."""
+    def discard_reference(self) -> None:
+        """All sites' updates may have grown, and a site that is late cannot upload a new one."""
+        self._set_reference(None)
+
+    def is_within_limits(self, sizes: UpdateSizes) -> bool | None:
+        """Return None without an upload of this model."""
         reference = self._reference
         if reference is None or reference.parameter_count != sizes.parameter_count:
-            reference = sizes._replace(norm=math.sqrt(sizes.parameter_count))
+            return None
         return (
             sizes.sample_count <= MAX_GROWTH_FACTOR * reference.sample_count
             and sizes.norm <= MAX_GROWTH_FACTOR * reference.norm
         )
+
+    def _set_reference(self, sizes: UpdateSizes | None) -> None:
+        self._reference = sizes
+        with contextlib.suppress(OSError):
+            self._path.touch(mode=0o600)
+            self._path.write_bytes(msgspec.json.encode(sizes))

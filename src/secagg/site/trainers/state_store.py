@@ -14,6 +14,7 @@ a retry has other limits. That commit is reverted, and repeated if a later retry
 
 import contextlib
 import errno
+import hashlib
 import logging
 import secrets
 import shutil
@@ -48,6 +49,12 @@ _LEGACY_FAILURE_MARKER_NAME = "previous-call-failed"
 
 def _read_digests(directory: Path) -> dict[str, bytes]:
     return {name: digest for name, (digest, _) in identify_state(directory).items()}
+
+
+def _compute_state_id(*directories: Path) -> str:
+    """A file of a later directory replaces that of an earlier one."""
+    digests = {name: item for path in directories for name, item in _read_digests(path).items()}
+    return hashlib.sha256(repr(sorted(digests.items())).encode()).hexdigest()
 
 
 class StateStore:
@@ -151,6 +158,29 @@ class StateStore:
             self._is_call_open = False
             self._revert_number = None
 
+    def read_state_id(self, *, includes_pending: bool = False) -> str:
+        with self._lock:
+            pending_directories = [self._pending_directory] if includes_pending else []
+            return _compute_state_id(self.generations.trainer_directory, *pending_directories)
+
+    def restore_state(self, state_id: str) -> bool:
+        """Fail the calls that followed `state_id`. Return False if no generation holds it."""
+        with self._lock:
+            self._repair_state()
+            self.end_call()
+            by_state_id: dict[str, Generation | None] = {}
+            for generation in self.generations.list_generations():
+                with contextlib.suppress(OSError):
+                    by_state_id[_compute_state_id(generation.path)] = generation
+            by_state_id[_compute_state_id()] = None
+            if state_id not in by_state_id:
+                return False
+            self._has_succeeded = False
+            clear_marker(self._directory)
+            self._replace_pending_directory()
+            self.generations.restore_generation(by_state_id[state_id])
+            return True
+
     def create_snapshot(self) -> StateView:
         """Return the committed state, which no later commit changes. The caller deletes it."""
         with self._lock:
@@ -183,6 +213,8 @@ class StateStore:
             if not marker.is_file_approved(directory / name, digest):
                 (directory / name).unlink()
                 del pending[name]
+        if not pending:
+            return True
         current = _read_digests(self.generations.trainer_directory)
         for name, digest in (marker.approved_digests | pending).items():
             is_current = current.get(name) in (digest, marker.approved_digests.get(name, digest))
