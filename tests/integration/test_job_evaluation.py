@@ -6,7 +6,7 @@ import subprocess
 import numpy as np
 import pytest
 
-from secagg import Client, save_model
+from secagg import Client, TrainContext, save_model, save_state
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from tests.support.commands import COMMAND, read_error_output, read_json_output, run_command
 from tests.support.federations import create_small_federation
@@ -134,3 +134,29 @@ def test_state_of_a_running_call_is_not_visible(path):
 
     assert evaluate_models(path, "--job=demand") == [("demand", METRICS["demand"])]
     assert Client(path, job="demand").sum("describe").sums["state"] == 21
+
+
+def test_sum_that_names_the_default_job_reads_no_other_jobs_state(tmp_path):
+    source = "import secagg\ndef read(context): return {'state': int(secagg.load_state(context))}\n"
+    (tmp_path / "store.py").write_text(SITE_SOURCE + source)
+    federation = create_small_federation(tmp_path / "federation", 3, settings={"paused": "true"})
+    with LocalCluster(path := federation.path) as cluster, contextlib.ExitStack() as stack:
+        cluster.start_all_nodes()
+        save_model({"weight": np.zeros(2)}, model_path := tmp_path / "demand.safetensors")
+        options = ["--model", model_path, "--accept-disclosure", "--set=paused=true"]
+        run_command("job", "create", path, "demand", *options)
+        for site in map(federation.get_site_directory, federation.site_ids):
+            for job, state in (("default", b"1"), ("demand", b"1000")):
+                (directory := site.get_job_directory(job) / "trainer").mkdir(parents=True)
+                save_state(TrainContext("", 0, 0.0, directory), state)
+            command = [*COMMAND, "site", "run", site.path, "--job=demand=store:train"]
+            process = subprocess.Popen([*command, "--task=read=store:read"], cwd=tmp_path)
+            stack.callback(stack.enter_context(process).kill)
+        wait_until(
+            lambda: read_json_output("status", path, "--job=demand")["connected_site_count"] == 3,
+            "all sites are connected",
+        )
+
+        assert Client(path, job="default").sum("read").sums == {"state": 3}
+        assert read_json_output("sum", path, "--task=read", "--job=default")["sums"] == {"state": 3}
+        assert Client(path).sum("read").sums == {"state": 3000}

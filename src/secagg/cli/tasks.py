@@ -12,7 +12,6 @@ from secagg.cli.options import (
     AsJson,
     ClientPath,
     FederationPath,
-    Job,
     Offline,
     Timeout,
     create_group,
@@ -21,7 +20,7 @@ from secagg.cli.output import format_time, print_json, print_line, print_notes, 
 from secagg.cli.session import run_with_client
 from secagg.errors import ConfigurationError
 from secagg.logs import escape_control_characters
-from secagg.protocol.jobs import DEFAULT_JOB
+from secagg.protocol.jobs import DEFAULT_JOB, validate_job_name
 
 if TYPE_CHECKING:
     from secagg.administration.queries.client import ClusterClient
@@ -221,7 +220,15 @@ def sum_task(
     dp_max_epsilon: MaxEpsilon = None,
     dp_delta: Delta = None,
     is_exact: Exact = False,
-    job: Job = DEFAULT_JOB,
+    job: Annotated[
+        str | None,
+        typer.Option(
+            "--job",
+            metavar="NAME",
+            help="The job whose saved state the function reads. Default: default, or the first "
+            "job of a site that lacks it.",
+        ),
+    ] = None,
     as_json: AsJson = False,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
@@ -246,6 +253,7 @@ def sum_task(
         dp_max_epsilon=dp_max_epsilon,
         dp_delta=dp_delta,
         is_exact=is_exact,
+        requires_job=job is not None,
     )
     result = run_with_client(
         directory,
@@ -258,7 +266,7 @@ def sum_task(
             options=options,
             report_status=create_status_printer(),
         ),
-        job,
+        DEFAULT_JOB if job is None else validate_job_name(job),
     )
     _report_result(result, output, as_json)
 

@@ -74,6 +74,8 @@ class TaskOptions(PrivacyOptions):
     """None takes that of the job's policy, or with noise the largest of any private job."""
     timeout_seconds: float = DEFAULT_TASK_TIMEOUT_SECONDS
     """The time for each site's function, including the download of any models."""
+    requires_job: bool = False
+    """Whether the caller named the job, so that no site sums the saved state of another."""
 
     def __post_init__(self) -> None:
         for name, minimum in (
@@ -147,6 +149,7 @@ def _create_request(
         privacy=derive_task_privacy(options, policy, list(policies.values()), len(models)),
         waives_privacy=options.is_exact,
         version=head_version,
+        requires_job=options.requires_job,
         covers_organizations=policy.covers_organizations and colluder_count is None,
     )
     request = apply_private_threat_model(

@@ -133,12 +133,13 @@ class Client:
         self,
         directory: str | os.PathLike[str],
         *,
-        job: str = DEFAULT_JOB,
+        job: str | None = None,
         timeout_seconds: float = 15.0,
         proxy: str | None = None,
     ) -> None:
         self.directory = Path(directory).absolute()
-        self.job = validate_job_name(job)
+        self.job = DEFAULT_JOB if job is None else validate_job_name(job)
+        self._is_job_named = job is not None
         self._timeout_seconds = timeout_seconds
         self._proxy = proxy
         find_client_directory(self.directory)
@@ -214,7 +215,7 @@ class Client:
         `options` are the fields of `TaskOptions`, such as `sample_size` and `dp_clip_norms`.
         """
         directory, values = FederationDirectory(self.directory), _convert_config(config)
-        task_options = TaskOptions(**options)
+        task_options = TaskOptions(requires_job=self._is_job_named, **options)
         result = self._run_operation(
             lambda client: run_task(client, directory, task, config=values, options=task_options)
         )

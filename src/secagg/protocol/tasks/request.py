@@ -114,6 +114,8 @@ class TaskRequest(Document, frozen=True, kw_only=True):
     covers_organizations: bool = False
     """Whether the thresholds and the noise also allow for the sample's largest organization. Groups
     exclude a cap on its sites, which rounds have instead. Format 4 lacks this."""
+    requires_job: bool = False
+    """Whether a sum named the job `default`. Otherwise a site without that job uses its first."""
 
     @property
     def is_evaluation(self) -> bool:

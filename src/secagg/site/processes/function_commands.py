@@ -65,7 +65,7 @@ def create_function_commands(
 ) -> list[TrainerCommand]:
     """A task's job is `default` if the site runs that, and otherwise the site's first job."""
     _require_main_guard()
-    names = list(jobs or evaluators or [DEFAULT_JOB])
+    names = [*jobs, *evaluators] or [DEFAULT_JOB]
     first_job = DEFAULT_JOB if DEFAULT_JOB in names else names[0]
     return [
         replace(_create_command(item, Role.TASK), task=validate_task_name(name), job=first_job)

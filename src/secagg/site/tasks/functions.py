@@ -52,7 +52,8 @@ class ProcessFunctions:
         request = call.request
         if not request.is_evaluation:
             client = self._functions.tasks[request.name]
-            job = client.command.job if request.job == DEFAULT_JOB else request.job
+            is_job_named = request.requires_job or request.job != DEFAULT_JOB
+            job = request.job if is_job_named else client.command.job
             async with self._open_snapshot(job) as view:
                 context = self._create_context(call, job, request.version, view)
                 return await client.call_function(
