@@ -64,6 +64,30 @@ def test_evaluator_without_a_state_uses_the_initial_entries(tmp_path):
     assert [evaluate(job)["bias"] for job in ("default", "trial", "default")] == [1, 0, 1]
 
 
+@pytest.mark.parametrize("change", ["values", "lazy", "new_buffer", "empty_buffer", "resized"])
+def test_evaluator_scores_each_model_with_the_same_initial_head(change, tmp_path):
+    head = torch.nn.LazyLinear(1) if change == "lazy" else torch.nn.Linear(2, 1)
+    module = torch.nn.ModuleDict({"body": torch.nn.Linear(1, 2), "head": head})
+    if change in ("empty_buffer", "resized"):
+        head.register_buffer("history", torch.ones(1) if change == "resized" else None)
+    adapter.save_model(module, path := tmp_path / "model.safetensors", exclude=["head.*"])
+
+    def score(module, context):
+        values = {"output": head(module["body"](torch.ones(1))).item()}
+        values["history"] = repr(getattr(head, "history", "absent"))
+        head.bias += 1
+        if change not in ("values", "lazy"):
+            head.register_buffer("history", torch.ones(3))
+        return values
+
+    evaluate = adapter.create_evaluator(module, score, exclude=["head.*"])
+    context = TrainContext("site-1", 0, 0.0, tmp_path)
+
+    results = [evaluate(Model(path.read_bytes()).copy_arrays(), context) for _ in range(3)]
+
+    assert results == results[:1] * 3
+
+
 def test_tensor_that_another_job_created_requires_a_restart(tmp_path):
     def fit(module, context):
         module["local"].register_buffer("mean", torch.ones(2))

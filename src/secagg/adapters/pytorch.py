@@ -94,7 +94,7 @@ def create_evaluator(
     those that the trainer's last successful call saved.
     """
 
-    state = ExcludedState(module, exclude)
+    state = ExcludedState(module, exclude, is_evaluator=True)
 
     def evaluate_model(model: dict[str, NDArray[Any]], context: TrainContext) -> Mapping[str, Any]:
         tensors = {name: _view_as_tensor(array) for name, array in model.items()}

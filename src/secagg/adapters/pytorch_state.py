@@ -135,8 +135,12 @@ class ExcludedState:
     process continues.
     """
 
-    def __init__(self, module: torch.nn.Module, exclude: Sequence[str]) -> None:
+    def __init__(
+        self, module: torch.nn.Module, exclude: Sequence[str], *, is_evaluator: bool = False
+    ) -> None:
         self._module, self._exclude = module, exclude
+        self._is_evaluator = is_evaluator
+        """Nothing saves an evaluator's changes of the layout, so `load_state` undoes them."""
         self._file = StateFile(PYTORCH_STATE_NAME)
         self._dynamic_tensors: dict[str, _Registration] = {}
         self._aliased_names: set[str] = set()
@@ -145,6 +149,11 @@ class ExcludedState:
         self._source: StateSource = None
         self._initial_file: IO[bytes] | None = None
         """The entries before the first call, for a state that lacks some of them."""
+        self._lazy_values: dict[str, torch.Tensor | None] = {}
+        """What each lazy entry was initialized to. None until then."""
+        self._loaded_lazy_names: set[str] = set()
+        self._empty_names: set[str] = set()
+        """Of the parameters and buffers that were None before the first call."""
 
     def _select_tensors(self, names: Iterable[str]) -> dict[str, torch.Tensor]:
         tensors = get_named_tensors(self._module)
@@ -190,14 +199,53 @@ class ExcludedState:
             weakref.finalize(self, file.close)
             torch.save(self._collect_state(entries), file)
             self._initial_file = file
+            self._watch_absent_entries(entries)
         elif isinstance(saved, OrderedDict):
             _require_same_layout(self._dynamic_tensors.keys() - saved.get(_DYNAMIC_KEY, {}).keys())
         if data is not None:
             del data
+            for name in saved.keys() & self._lazy_values.keys():
+                if self._lazy_values[name] is None:  # It will never have its initial value.
+                    del self._lazy_values[name]
+                    self._loaded_lazy_names.add(name)
             self._load_entries(directory, saved)
         if not is_first_load:
             self._load_initial_entries(saved.keys())
         self._is_restored = True
+
+    def _watch_absent_entries(self, entries: Mapping[str, Any]) -> None:
+        for prefix, owner in self._module.named_modules(remove_duplicate=False):
+            for attribute, tensor in (owner._parameters | owner._buffers).items():
+                name = f"{prefix}.{attribute}".removeprefix(".")
+                if tensor is None:
+                    self._empty_names.add(name)
+                elif name in entries and torch.nn.parameter.is_lazy(tensor) and self._is_evaluator:
+                    self._watch_lazy_tensor(owner, name, tensor)
+
+    def _watch_lazy_tensor(self, owner: torch.nn.Module, name: str, tensor: torch.Tensor) -> None:
+        """The hook follows the one that initializes `tensor`, and precedes any training of it."""
+
+        def record_value(*_: object) -> None:
+            if not torch.nn.parameter.is_lazy(tensor):
+                handle.remove()
+                if name in self._lazy_values:
+                    self._lazy_values[name] = tensor.detach().to("cpu", copy=True)
+
+        self._lazy_values[name] = None
+        handle = owner.register_forward_pre_hook(record_value)
+
+    def _restore_initial_layout(self, names: Set[str], initial: dict[str, Any]) -> None:
+        """Undo an evaluator's changes of `names`, and add the lazy entries to `initial`."""
+        tensors = self._module.state_dict(keep_vars=True)
+        owners = dict(self._module.named_modules(remove_duplicate=False))
+        for name in sorted(names):
+            if name in self._lazy_values:
+                if self._lazy_values[name] is None:  # The evaluator materialized it without a hook.
+                    self._lazy_values[name] = tensors[name].detach().to("cpu", copy=True)
+                initial[name] = self._lazy_values[name]
+            elif (owner := owners.get(name.rpartition(".")[0])) is not None:
+                registration = (None, name) if name in self._empty_names else _DELETED
+                self._restore_layout(owner, name, initial.get(name), registration, tensors)
 
     def _load_initial_entries(self, saved_names: Set[str]) -> None:
         entries = ModuleEntries(self._module, self._exclude)
@@ -210,6 +258,10 @@ class ExcludedState:
             return
         self._initial_file.seek(0)
         initial = _load_bytes(self._initial_file.read())
+        if self._is_evaluator:
+            self._restore_initial_layout(names - self._loaded_lazy_names, initial)
+            entries = ModuleEntries(self._module, self._exclude)
+            names &= entries.excluded.keys()
         _require_same_layout(names - initial.keys())
         values = {
             name: initial[name]
