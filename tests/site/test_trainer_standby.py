@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import shutil
 from types import SimpleNamespace
 
 import psutil
@@ -69,3 +70,31 @@ def test_standby_starts_only_if_slow_replacements_fail_too(
     assert len(list_import_ids()) == expected_import_count
     assert not any(call["is_damaged"] for call in list_events(tmp_path))
     assert not any(map(psutil.pid_exists, list_import_ids()))
+
+
+@pytest.mark.parametrize("deployment", ["recreated", "replaced", "renamed"])
+def test_new_process_follows_a_redeployed_working_directory(deployment, tmp_path, monkeypatch):
+    def deploy_application():
+        (path := tmp_path / "application").mkdir()
+        source = "open('imported', 'w').close()\ndef train(model, context): pass\n"
+        (path / "deployed.py").write_text(source)
+        return path
+
+    monkeypatch.chdir(path := deploy_application())
+    config = SimpleNamespace(name="site-1")
+    directory = SimpleNamespace(path=tmp_path, get_job_directory=lambda _: tmp_path, config=config)
+    child = TrainerChild(directory, TrainerCommand("deployed:train"))
+
+    async def script():
+        async with child.start():
+            (path / "imported").unlink()
+            if deployment == "recreated":
+                shutil.rmtree(path)
+            else:
+                path.rename(tmp_path / "renamed")
+            current_path = tmp_path / "renamed" if deployment == "renamed" else deploy_application()
+            child.replace_process(600)
+            await child.wait_until_ready(600)
+            assert (current_path / "imported").exists()
+
+    asyncio.run(script())

@@ -124,6 +124,8 @@ class TrainerChild:
         self._directory = directory
         self._command = command
         self._role = command.role
+        self._working_directory = os.getcwd()
+        """A deployment may delete it and create it again, while the agent keeps the old one."""
         self._process: _Process | None = None
         """The process that gets the next call. None during a replacement, or if that failed."""
         self._replacement: asyncio.Task[None] | None = None
@@ -327,10 +329,14 @@ class TrainerChild:
 
     async def _spawn_process(self) -> _Process:
         channel, child_socket = Channel.create_pair()
+        working_directory = self._working_directory
+        if not os.path.isdir(working_directory):
+            with contextlib.suppress(FileNotFoundError):
+                working_directory = os.getcwd()  # It was renamed.
         options = TrainerOptions(
             reference=self._command.reference,
             role=self._role,
-            import_directory=self._command.import_directory or os.getcwd(),
+            import_directory=self._command.import_directory or working_directory,
             site_id=self._directory.config.name,
             site_directory=str(self._directory.path),
             agent_process_id=os.getpid(),
@@ -344,6 +350,7 @@ class TrainerChild:
                 *get_python_command("secagg.site.processes.trainer_main"),
                 *self._command.arguments,
                 env=environment | {OPTIONS_VARIABLE: msgspec.json.encode(options).decode()},
+                cwd=working_directory if os.path.isdir(working_directory) else None,
                 stdout=self._command.stdout,
                 pass_fds=[child_socket.fileno(), self._lifetime_descriptor],
                 start_new_session=True,
