@@ -16,7 +16,7 @@ from secagg.site.trainer_state import CUSTOM_STATE_NAME, STATE_FILE_NAMES, State
 from secagg.site.trainers import state_generations
 from secagg.site.trainers.state_generations import MAX_GENERATION_COUNT
 from secagg.site.trainers.state_store import StateStore
-from tests.support.commands import run_command
+from tests.support.commands import read_json_output, run_command
 from tests.support.federations import create_small_federation
 
 
@@ -375,6 +375,22 @@ def test_generation_that_cannot_be_deleted_blocks_no_commit(tmp_path, monkeypatc
     (tmp_path / "generations" / "staging").mkdir(parents=True)
 
     assert run_calls(tmp_path, MAX_GENERATION_COUNT + 5)[-1] == MAX_GENERATION_COUNT + 4
+
+
+@pytest.mark.parametrize("number", [1, 3])
+def test_unreadable_generation_blocks_no_call_and_no_command(number, tmp_path):
+    federation = create_small_federation(tmp_path / "federation")
+    site = federation.get_site_directory(federation.site_ids[0])
+    (job_directory := site.get_job_directory("default")).mkdir(parents=True, exist_ok=True)
+    run_calls(job_directory, 4)
+    (path := job_directory / "generations" / str(number) / CUSTOM_STATE_NAME).unlink()
+    path.symlink_to("x" * 300)  # As with a damaged inode, `stat` and `open` raise OSError.
+
+    assert run_calls(job_directory, 1) == [1, 2, 3, 4]
+    rows = read_json_output("site", "state", "list", site.path)
+    assert [row["generation"] for row in rows if not row["is_intact"]] == [number]
+    run_command("site", "state", "restore", site.path, 2)
+    assert read_directory(job_directory / "trainer") == b"00000001"
 
 
 def test_older_generations_get_sparser(tmp_path):

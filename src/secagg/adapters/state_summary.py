@@ -18,13 +18,19 @@ _MODULE_NAMES = {
 
 @dataclass(frozen=True)
 class StateSummary:
-    saved_at: float
-    size_bytes: int
+    saved_at: float | None
+    """None, like the next field, if the disk cannot read the state."""
+    size_bytes: int | None
     is_intact: bool
     non_finite_counts: dict[str, int] | None
     """By array, if it has any. None, like the next field, if no adapter can read the state."""
     max_magnitude: float | None
     """The largest absolute value that is finite."""
+
+
+UNREADABLE_SUMMARY = StateSummary(
+    saved_at=None, size_bytes=None, is_intact=False, non_finite_counts=None, max_magnitude=None
+)
 
 
 def summarize_state(directory: Path) -> StateSummary | None:

@@ -28,7 +28,7 @@ def _describe_values(summary: "StateSummary") -> str:
 @app.command("list")
 def list_generations(directory: SitePath, as_json: AsJson = False, job: Job = DEFAULT_JOB) -> None:
     """List the retained generations, the oldest first, and then the current state."""
-    from secagg.adapters.state_summary import summarize_state
+    from secagg.adapters.state_summary import UNREADABLE_SUMMARY, summarize_state
     from secagg.administration.directories import require_site_directory
     from secagg.site.trainers.state_generations import StateGenerations
 
@@ -44,6 +44,8 @@ def list_generations(directory: SitePath, as_json: AsJson = False, job: Job = DE
                 rows.append((number, base_version, summary))
         except FileNotFoundError:  # The running site has just deleted this generation.
             continue
+        except OSError:
+            rows.append((number, base_version, UNREADABLE_SUMMARY))
     if as_json:
         print_json(
             [
@@ -59,9 +61,9 @@ def list_generations(directory: SitePath, as_json: AsJson = False, job: Job = DE
             [
                 [
                     "current" if number is None else number,
-                    format_time(summary.saved_at),
+                    "-" if summary.saved_at is None else format_time(summary.saved_at),
                     "-" if base_version is None else base_version,
-                    f"{summary.size_bytes:,}",
+                    "-" if summary.size_bytes is None else f"{summary.size_bytes:,}",
                     "-" if summary.max_magnitude is None else f"{summary.max_magnitude:.3g}",
                     _describe_values(summary),
                 ]

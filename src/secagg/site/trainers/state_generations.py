@@ -64,7 +64,9 @@ def list_state_files(directory: Path) -> list[Path]:
 
 
 def _measure_size(directory: Path) -> int:
-    return sum(path.stat().st_size for path in list_state_files(directory))
+    with contextlib.suppress(OSError):  # An unreadable generation must block no commit.
+        return sum(path.stat().st_size for path in list_state_files(directory))
+    return 0
 
 
 def identify_state(directory: Path) -> dict[str, tuple[bytes, int]]:
@@ -127,7 +129,10 @@ class StateGenerations:
         return sorted(generations, key=lambda generation: generation.number)
 
     def is_current(self, generation: Generation) -> bool:
-        return identify_state(generation.path) == identify_state(self.trainer_directory)
+        current = identify_state(self.trainer_directory)
+        with contextlib.suppress(OSError):
+            return identify_state(generation.path) == current
+        return False
 
     def move_files_in(self, paths: Sequence[Path], base_version: int | None) -> Generation | None:
         """Make `paths` current. Return the generation that holds the replaced state, if any.
@@ -249,5 +254,6 @@ class StateGenerations:
             or shutil.disk_usage(self.directory).free < _FREE_SPACE_FACTOR * new_size
         ):
             index = select_expendable_index([generation.number for generation in generations])
-            self._delete_directory(generations.pop(index).path)
+            with contextlib.suppress(OSError):  # A damaged directory cannot even be renamed.
+                self._delete_directory(generations.pop(index).path)
             del sizes[index]
