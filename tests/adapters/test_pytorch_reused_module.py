@@ -64,9 +64,12 @@ def test_evaluator_without_a_state_uses_the_initial_entries(tmp_path):
     assert [evaluate(job)["bias"] for job in ("default", "trial", "default")] == [1, 0, 1]
 
 
-@pytest.mark.parametrize("change", ["values", "lazy", "new_buffer", "empty_buffer", "resized"])
+@pytest.mark.parametrize(
+    "change", ["values", "lazy", "new_buffer", "empty_buffer", "resized", "script"]
+)
 def test_evaluator_scores_each_model_with_the_same_initial_head(change, tmp_path):
     head = torch.nn.LazyLinear(1) if change == "lazy" else torch.nn.Linear(2, 1)
+    head = torch.jit.script(head) if change == "script" else head
     module = torch.nn.ModuleDict({"body": torch.nn.Linear(1, 2), "head": head})
     if change in ("empty_buffer", "resized"):
         head.register_buffer("history", torch.ones(1) if change == "resized" else None)
@@ -76,7 +79,7 @@ def test_evaluator_scores_each_model_with_the_same_initial_head(change, tmp_path
         values = {"output": head(module["body"](torch.ones(1))).item()}
         values["history"] = repr(getattr(head, "history", "absent"))
         head.bias += 1
-        if change not in ("values", "lazy"):
+        if change not in ("values", "lazy", "script"):
             head.register_buffer("history", torch.ones(3))
         return values
 

@@ -199,7 +199,8 @@ class ExcludedState:
             weakref.finalize(self, file.close)
             torch.save(self._collect_state(entries), file)
             self._initial_file = file
-            self._watch_absent_entries(entries)
+            if self._is_evaluator:
+                self._watch_absent_entries(entries)
         elif isinstance(saved, OrderedDict):
             _require_same_layout(self._dynamic_tensors.keys() - saved.get(_DYNAMIC_KEY, {}).keys())
         if data is not None:
@@ -215,11 +216,11 @@ class ExcludedState:
 
     def _watch_absent_entries(self, entries: Mapping[str, Any]) -> None:
         for prefix, owner in self._module.named_modules(remove_duplicate=False):
-            for attribute, tensor in (owner._parameters | owner._buffers).items():
+            for attribute, tensor in (*owner._parameters.items(), *owner._buffers.items()):
                 name = f"{prefix}.{attribute}".removeprefix(".")
                 if tensor is None:
                     self._empty_names.add(name)
-                elif name in entries and torch.nn.parameter.is_lazy(tensor) and self._is_evaluator:
+                elif name in entries and torch.nn.parameter.is_lazy(tensor):
                     self._watch_lazy_tensor(owner, name, tensor)
 
     def _watch_lazy_tensor(self, owner: torch.nn.Module, name: str, tensor: torch.Tensor) -> None:
