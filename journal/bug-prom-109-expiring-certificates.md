@@ -6,3 +6,4 @@
 - **Fix:** In the authority's directory, the report checks every operator of the authority's record.
 - **Test:** `test_expiring_certificate_of_another_operator_is_a_warning`.
 - **Open:** Neither the roster nor the authority's record has the expiry of a site's first certificate. `test_expiring_certificate_of_an_offline_site_is_a_warning` is an expected failure.
+- **Caused by the fix,** and found by an independent test: a damaged authority suppressed the whole report. It is now one problem of the report (`test_damaged_authority_is_one_problem_of_the_report`).

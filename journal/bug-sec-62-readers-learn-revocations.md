@@ -7,3 +7,4 @@
   enough, because a stolen key would answer first and omit its own revocation. After a new revocation the read is repeated, before anything is recorded.
 - **Cost:** One more connection to each replica for each command or call. If a majority is silent, that takes up to 5 s.
 - **Test:** `test_every_read_learns_revocations_and_renewals`.
+- **Caused by the fix,** and found by an independent test: root's read created `revocations/` in a site's directory, and the site could then store no revocation. The directory now gets its parent's owner (`test_revocations_that_root_stores_belong_to_the_directorys_owner`).

@@ -8,3 +8,4 @@
   list and owner, from before the first byte is written. If its group cannot be kept, the group gets no access.
 - **Cost:** The PyTorch adapter holds the serialized model in memory once more.
 - **Test:** `tests/administration/test_output_permissions.py`.
+- **Found after the fix,** by an independent test: the replacement kept the default access control list of its directory. It is now removed first (`test_replacement_inherits_no_access_control_list`).

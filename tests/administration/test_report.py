@@ -109,3 +109,15 @@ def test_failed_read_after_the_leaders_answer_is_not_reported_as_no_leader(
     assert {problem.code for problem in report.problems} == {"storage_unknown"}
     assert report.verdict == "stalled"
     assert "None" not in capsys.readouterr().out
+
+
+def test_damaged_authority_is_one_problem_of_the_report(tmp_path):
+    federation = create_small_federation(tmp_path / "federation")
+    (federation.authority_path / "state.bin").write_bytes(b"truncated")
+
+    report = run_operation(
+        federation, [], lambda client: collect_report(client, federation.path), 0
+    )
+
+    assert report.verdict == "stalled"
+    assert any("cannot read the authority's state" in item for item in report.warnings)

@@ -32,6 +32,7 @@ from secagg.protocol.credentials import Revocation, verify_revocation
 from secagg.protocol.membership import read_unverified_payload
 from secagg.protocol.wire import compute_digest, decode
 from secagg.storage.files import sync_directory, write_durably
+from secagg.storage.ownership import adopt_parent_owner
 
 logger = logging.getLogger(__name__)
 
@@ -214,6 +215,7 @@ def _list_directory(path: Path) -> tuple[list[Path], list[str]]:
 
 def _create_directory(path: Path) -> None:
     path.mkdir(exist_ok=True)
+    adopt_parent_owner(path)
     sync_directory(path.parent)
 
 

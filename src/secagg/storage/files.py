@@ -153,6 +153,8 @@ def _copy_permissions(source: Path, status: os.stat_result, target: Path) -> Non
     for user_id, group_id in ((-1, status.st_gid), (status.st_uid, -1)):
         with contextlib.suppress(OSError):
             os.chown(target, user_id, group_id)
+    with contextlib.suppress(OSError):  # The list that it has inherited from its directory.
+        os.removexattr(target, "system.posix_acl_access")
     with contextlib.suppress(FileNotFoundError):
         if target.stat().st_gid == status.st_gid:
             shutil.copystat(source, target)  # This includes the access control list.

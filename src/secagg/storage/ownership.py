@@ -19,11 +19,16 @@ def preserve_owner(data_directory: Path) -> Iterator[None]:
         if os.geteuid() == 0:
             children = (path for pattern in _PATTERNS for path in data_directory.glob(pattern))
             for path in (data_directory, *children):
-                try:
-                    parent, status = path.parent.stat(), path.lstat()
-                    is_hard_link = path.is_file() and status.st_nlink > 1
-                except OSError:  # The file was deleted, or its inode is damaged.
-                    continue
-                with contextlib.suppress(FileNotFoundError, PermissionError):
-                    if status.st_uid == 0 != parent.st_uid and not is_hard_link:
-                        os.lchown(path, parent.st_uid, parent.st_gid)
+                adopt_parent_owner(path)
+
+
+def adopt_parent_owner(path: Path) -> None:
+    """Give `path` to the owner of its parent if it belongs to root."""
+    try:
+        parent, status = path.parent.stat(), path.lstat()
+        is_hard_link = path.is_file() and status.st_nlink > 1
+    except OSError:  # The file was deleted, or its inode is damaged.
+        return
+    with contextlib.suppress(FileNotFoundError, PermissionError):
+        if status.st_uid == 0 != parent.st_uid and not is_hard_link:
+            os.lchown(path, parent.st_uid, parent.st_gid)

@@ -15,7 +15,7 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from secagg.administration.authority.record import read_authority_state
+from secagg.administration.authority.record import AuthorityState, read_authority_state
 from secagg.administration.control.synchronization import is_synchronized
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.monitoring.durations import AttemptDuration, list_durations
@@ -227,8 +227,9 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
     endpoints = client.directory.config.endpoints
     report.nodes = [NodeReport(endpoint.name, "replica") for endpoint in endpoints]
     federation = FederationDirectory(path)
+    authority = _read_authority(report, federation.authority_path)
     try:
-        await _add_leader_status(report, client, federation)
+        await _add_leader_status(report, client, authority)
     except UnavailableError as error:
         report.error = str(error)
     await _probe_replicas(report, client, endpoints)
@@ -251,7 +252,9 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
             report.problems.append(create_unknown_storage_problem(node.name))
         if node.certificate_expiry:
             report.problems += list_certificate_problems(node.name, node.certificate_expiry)
-    report.problems += own_problems + _list_operator_problems(client, federation)
+    report.problems += own_problems + _list_operator_problems(
+        authority, client.directory.config.name
+    )
     # The leader and a local file can both show that a node's certificate ends.
     report.problems = sorted(dict.fromkeys(report.problems), key=lambda item: -item.severity.level)
     report.verdict = compute_verdict(report.problems)
@@ -259,16 +262,21 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
     return report
 
 
-def _list_operator_problems(
-    client: ClusterClient, federation: FederationDirectory
-) -> list[Problem]:
+def _read_authority(report: StatusReport, path: Path) -> AuthorityState | None:
+    try:
+        return read_authority_state(path) if os.access(path, os.R_OK) else None
+    except (ConfigurationError, OSError) as error:
+        remedy = "make no signed change until the authority is restored"
+        report.problems.append(Problem(ProblemCode.AUTHORITY_UNSYNCHRONIZED, str(error), remedy))
+        return None
+
+
+def _list_operator_problems(authority: AuthorityState | None, own_name: str) -> list[Problem]:
     """Only the authority's record has the certificates of the other operators."""
-    if not os.access(federation.authority_path, os.R_OK):
-        return []
     return [
         problem
-        for name, pem in read_authority_state(federation.authority_path).operators.items()
-        if name != client.directory.config.name
+        for name, pem in (authority.operators.items() if authority else ())
+        if name != own_name
         for problem in list_certificate_problems(
             name, x509.load_pem_x509_certificate(pem).not_valid_after_utc
         )
@@ -291,7 +299,7 @@ def _get_node_report(report: StatusReport, name: str) -> NodeReport:
 
 
 async def _add_leader_status(
-    report: StatusReport, client: ClusterClient, federation: FederationDirectory
+    report: StatusReport, client: ClusterClient, authority: AuthorityState | None
 ) -> None:
     status = await client.get_status()
     report.signed_base = status.signed_base.description if status.signed_base else None
@@ -327,8 +335,7 @@ async def _add_leader_status(
     if (name := client.directory.config.name) in roster.index_by_site_id:
         report.site_id = name
     _add_attempts(report, await client.list_attempts(), roster)
-    path = federation.authority_path
-    if os.access(path, os.R_OK) and not is_synchronized(read_authority_state(path), status):
+    if authority and not is_synchronized(authority, status):
         report.problems.append(
             Problem(
                 ProblemCode.AUTHORITY_UNSYNCHRONIZED,
