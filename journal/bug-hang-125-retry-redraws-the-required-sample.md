@@ -5,5 +5,5 @@
 - **Cause:** The scheduler ignored the opened sets, and only a sample that holds one can repeat it.
 - **Fix:** If a retry's sample has too few new sites to satisfy the rule by themselves, and the last opened set is connected, the sample keeps that set. A draw with enough new sites stays as it is,
   so the retries of a large roster remain uniform. Repeating an opened set discloses nothing.
-- **Cost:** None.
+- **Cost:** It caused HANG-136, whose fix replaces this condition.
 - **Test:** `test_retry_samples_the_only_permitted_set`.

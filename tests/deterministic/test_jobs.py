@@ -14,6 +14,8 @@ from msgspec.structs import replace
 from secagg.administration.authority.membership import revoke_sites
 from secagg.administration.control.base_change import change_base
 from secagg.administration.control.synchronization import commit_decision
+from secagg.administration.privacy.accounting import compute_epsilon
+from secagg.administration.privacy.report import build_privacy_report
 from secagg.concurrency import get_core_count
 from secagg.errors import UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
@@ -23,6 +25,7 @@ from secagg.protocol.vector.model import Model
 from secagg.protocol.verdict import ProblemCode
 from secagg.protocol.wire import decode, encode
 from secagg.site.rounds.guard import GuardState
+from secagg.site.rounds.privacy_budget import Spending
 from secagg.storage.files import read_state_file, write_state_file
 from tests.deterministic import faults
 from tests.deterministic.checker import ViolationError
@@ -363,3 +366,18 @@ def test_replica_that_joins_during_an_election_gets_the_state_of_an_idle_job():
         for process_name in joining.loops:
             links = world.links_by_process[f"{joining} {process_name}"]
             assert links.states.keys() == {DEFAULT_JOB, SECOND_JOB}
+
+
+def test_leader_records_the_spending_of_a_site_whose_only_job_is_unknown():
+    """As after a restore that has discarded the job."""
+    with open_world(0, Layout(back_to_back=False), world_type=JobWorld) as world:
+        world.jobs_by_site[0] = [SECOND_JOB]
+        for checker in world.checkers.values():
+            checker.is_exclusion_allowed = True
+        (data_directory := world.sites[0].directory.data_directory).mkdir(exist_ok=True)
+        write_state_file(data_directory / "privacy-budget.bin", encode(Spending(1.0, 2)))
+
+        world.run_for(30)
+
+        report = world.call_client(build_privacy_report)
+        assert report.site_epsilons[world.sites[0].name] == compute_epsilon(1.0, report.delta)

@@ -9,6 +9,7 @@ from secagg.administration.control import jobs, tasks
 from secagg.administration.control.jobs import commit_job_decision
 from secagg.administration.control.synchronization import commit_decision, synchronize_cluster
 from secagg.administration.control.tasks import TaskOptions, ensure_groups, submit_task
+from secagg.administration.privacy.report import build_privacy_report
 from secagg.administration.queries.tasks import list_task_records
 from secagg.errors import ConfigurationError
 from tests.deterministic.federation import Layout
@@ -92,6 +93,8 @@ def test_leader_runs_no_exact_evaluation_that_was_scheduled_before_a_job_became_
         [record] = world.call_client(list_task_records)
         assert "the job private has differential privacy" in record.failure
         assert not world.call_counts
+        assert world.call_client(build_privacy_report).exact_task_count == 0
+        assert "evaluate_every=never" in record.failure
 
 
 def test_restored_authority_decides_nothing_that_depends_on_an_unrecorded_job(monkeypatch):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 
 import numpy as np
 import pytest
@@ -354,15 +355,7 @@ def test_equal_set_after_a_revert_does_not_show_one_changed_site():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_retry_samples_the_only_permitted_set(monkeypatch, seed):
-    plan_step = RevealPlanner.plan_step
-
-    def abort_first_publication(planner, view, now):
-        step = plan_step(planner, view, now)
-        if step is None or view.run.state.phase != "publish" or view.state.abort_count:
-            return step
-        return abort_for_deadline(view.state, view.run, now)
-
-    monkeypatch.setattr(RevealPlanner, "plan_step", abort_first_publication)
+    abort_first_publication(monkeypatch)
     layout = Layout(site_count=8, sample_size=6, min_survivors=6, back_to_back=False)
     with open_world(seed, layout) as world:
         world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
@@ -370,3 +363,64 @@ def test_retry_samples_the_only_permitted_set(monkeypatch, seed):
         world.wait_for_version(1, 200)
 
         assert list_abort_reasons(world) == [AbortReason.DEADLINE_PASSED]
+
+
+def abort_first_publication(monkeypatch):
+    plan_step = RevealPlanner.plan_step
+
+    def plan_abort(planner, view, now):
+        step = plan_step(planner, view, now)
+        if step is None or view.run.state.phase != "publish" or view.state.abort_count:
+            return step
+        return abort_for_deadline(view.state, view.run, now)
+
+    monkeypatch.setattr(RevealPlanner, "plan_step", plan_abort)
+
+
+@pytest.mark.parametrize("site_count", [5, 6])
+@pytest.mark.parametrize("fault", ["changed_result", "lost_guard", "failing_trainer", "crash"])
+def test_retry_samples_spare_sites_if_the_opened_set_cannot_repeat(monkeypatch, fault, site_count):
+    abort_first_publication(monkeypatch)
+    layout = Layout(site_count=site_count, sample_size=4, min_survivors=3, back_to_back=False)
+    with open_world(0, layout) as world:
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+        assert world.run_for(100, lambda: list_abort_reasons(world))
+        index = min(parse_indexes(world.checker.state.revealed_sets[-1]))
+        world.sites[index].crash()
+        if fault == "changed_result":
+            change_results(world, {index})
+        elif fault == "lost_guard":
+            (world.sites[index].directory.data_directory / "guard.bin").unlink()
+        elif fault == "failing_trainer":
+            world.workload.bugs_by_site[index] = faults.raise_error
+        if fault != "crash":
+            world.sites[index].boot()
+
+        world.wait_for_version(1, 200)
+
+        assert index not in world.checker.survivor_sets[-1]
+        assert len(list_abort_reasons(world)) <= 3
+
+
+def test_repeated_update_keeps_the_metrics_of_its_first_report(monkeypatch):
+    abort_first_publication(monkeypatch)
+
+    def set_losses(losses):
+        async def add_loss(loss, result):
+            return dataclasses.replace(result, metrics={"loss": loss})
+
+        for index, loss in enumerate(losses):
+            world.workload.bugs_by_site[index] = functools.partial(add_loss, loss)
+
+    with open_world(0, Layout(back_to_back=False)) as world:
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+        set_losses([1.0] * 4)
+        assert world.run_for(100, lambda: list_abort_reasons(world))
+        world.sites[0].crash()
+        set_losses([9.0])
+        world.sites[0].boot()
+
+        world.wait_for_version(1, 200)
+
+        assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
+        assert world.checker.state.head_manifest.metrics["loss"] == pytest.approx(1.0)

@@ -153,7 +153,8 @@ def test_site_with_a_full_disk_does_not_hold_an_evaluation(monkeypatch):
         assert world.check_result(record) == ALL_SITES - world.find_group(0)
 
 
-def test_spare_group_accepts_an_evaluation_after_a_change_of_the_policy():
+@pytest.mark.parametrize("restarts_spares", [False, True])
+def test_spare_group_accepts_an_evaluation_after_a_change_of_the_policy(restarts_spares):
     layout = Layout(site_count=9, sample_size=3, min_survivors=3, round_seconds=10)
     with open_running_world(layout=replace(layout, back_to_back=False)) as world:
         allow_round_failures(world)
@@ -163,6 +164,10 @@ def test_spare_group_accepts_an_evaluation_after_a_change_of_the_policy():
         world.seconds_by_site = {}
         set_policy(world, max_sample_count=10**9)
         world.run_for(80)
+        if restarts_spares:
+            for index in ALL_SITES - {index for _, index in world.call_counts}:
+                faults.crash(world, world.sites[index], 1.0)
+            world.run_for(10)
 
         faults.crash(world, world.sites[next(iter(world.call_counts))[1]], FOREVER_SECONDS)
 

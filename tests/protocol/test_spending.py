@@ -125,6 +125,26 @@ def test_lower_own_count_does_not_make_a_site_eligible():
     assert "2 of 4 connected sites have privacy budget" in cluster.leader.scheduler.waiting_reason
 
 
+def test_report_stays_within_the_budget_after_a_dropout_before_the_upload():
+    """The site has not counted the requested upload, so its own count would permit another."""
+    cluster, own_rho = MemoryCluster(MEMBERSHIP), POLICY.dp_max_rho - UPLOAD_RHO
+    cluster.spending_records.append(create_record([0], own_rho))
+    cluster.replace_leader()
+    cluster.failed_publication_count = 1
+    cluster.vanishes_at = {0: Phase.UPLOAD}
+    cluster.run_attempt()
+    cluster.vanishes_at = {}
+    cluster.replace_leader()
+    cluster.leader.receive_message(0, Report(spent_rho=own_rho))
+    cluster.failed_publication_count = 1
+
+    record = cluster.run_attempt()
+
+    assert get_exclusions(record) == {0: Exclusion.PRIVACY_BUDGET}
+    site_rhos, _ = sum_spending(cluster.spending_records, MEMBERSHIP.roster)
+    assert site_rhos[0] == POLICY.dp_max_rho
+
+
 def test_job_waits_for_the_operator_after_two_charged_aborts_under_any_leaders():
     cluster = MemoryCluster(MEMBERSHIP)
     cluster.vanishes_at = dict.fromkeys((0, 1), Phase.UPLOAD)

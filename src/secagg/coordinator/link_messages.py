@@ -89,3 +89,5 @@ class EventBatch(Document, frozen=True, omit_defaults=True):
     """By job."""
     health: HealthReport | None = None
     """Omitted if unchanged."""
+    spent_rhos: dict[int, float] = field(default_factory=dict)
+    """By roster index: `Report.spent_rho` of the reports that are for no job of the federation."""

@@ -59,6 +59,7 @@ class _Link:
     websocket: aiohttp.ClientWebSocketResponse
     events: dict[str, list[SiteEvent]] = field(default_factory=dict)
     """By job."""
+    spent_rhos: dict[int, float] = field(default_factory=dict)
     should_send: asyncio.Event = field(default_factory=asyncio.Event)
     is_silent: asyncio.Event = field(default_factory=asyncio.Event)
     """Set in a worker when its core's link to the same replica has timed out."""
@@ -239,6 +240,11 @@ class ReplicaLinks:
                 asyncio.get_running_loop().call_later(delay_seconds, link.should_send.set)
             link.events.setdefault(job, []).append(event)
 
+    def send_spent_rho(self, index: int, rho: float) -> None:
+        """It leaves with the next batch. Without a leader it is dropped."""
+        if (link := self._leader_link) is not None:
+            link.spent_rhos[index] = max(rho, link.spent_rhos.get(index, 0.0))
+
     async def run(self) -> NoReturn:
         config = self._peers.config
         replicas = [config.address] if self._is_isolated else config.replicas
@@ -311,7 +317,9 @@ class ReplicaLinks:
                 link.should_send.clear()
                 events, link.events = link.events, {}
                 report = self.health.refresh_report(self.workload.interval_seconds)
-                batch = EventBatch(self.epoch, events, None if report == sent_report else report)
+                spent_rhos, link.spent_rhos = link.spent_rhos, {}
+                health = None if report == sent_report else report
+                batch = EventBatch(self.epoch, events, health, spent_rhos)
                 sent_report = report
                 await link.websocket.send_bytes(encode(batch))
                 await self._send_ping(link)

@@ -124,10 +124,10 @@ class TrainedUpdate:
         self.sample_count, self.metrics = result.sample_count, result.metrics
         self.verdicts: CallVerdicts | None = None
         self._base = base
-        self._values = [values.reshape(-1) for values in result.model.values()]
+        self.trained_values = [values.reshape(-1) for values in result.model.values()]
         measurements = [
             measure_tensor(values, base.get_values(index))
-            for index, values in enumerate(self._values)
+            for index, values in enumerate(self.trained_values)
         ]
         for tensor, measurement in zip(base.tensors, measurements, strict=True):
             if not math.isfinite(measurement.magnitude):
@@ -137,7 +137,7 @@ class TrainedUpdate:
         self.signs = [item.signs for item in measurements]
 
     def read_segment(self, segment: Segment, output: NDArray[np.float64]) -> None:
-        trained = self._values[segment.tensor_index][segment.start : segment.stop]
+        trained = self.trained_values[segment.tensor_index][segment.start : segment.stop]
         base = self._base.get_values(segment.tensor_index)[segment.start : segment.stop]
         subtract_values(output, trained, base)
 

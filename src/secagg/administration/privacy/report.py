@@ -42,7 +42,7 @@ class PrivacyReport:
     other_jobs: list[str]
     """Their policies require no differential privacy now."""
     exact_task_count: int
-    """The ended sums and evaluations without noise."""
+    """The ended sums and evaluations without noise, except those that the leader refused."""
     own_epsilon: float | None
     """By the count that the site of this directory keeps itself; None if it has none."""
     has_recovery: bool
@@ -115,7 +115,8 @@ async def build_privacy_report(client: ClusterClient) -> PrivacyReport:
         for job in status.job_names
     }
     private = {job: policy for job, policy in policies.items() if policy.is_private}
-    task_privacies = [record.request.privacy for record in await list_task_records(client)]
+    task_records = await list_task_records(client)
+    task_privacies = [record.request.privacy for record in task_records if not record.is_refused]
     deltas = [item.dp_delta for item in private.values()]
     deltas += (item.delta for item in task_privacies if item)
     delta = min(filter(None, deltas), default=DEFAULT_DELTA)

@@ -398,7 +398,7 @@ class Leadership:
             ),
             self._aggregators.run(writer),
             self._tasks.run(),
-            record_own_counts(term),
+            record_own_counts(term, self._hub.spent_rhos),
         )
 
     async def _drive_job(self, term: StateStore, job: str, previous_hints: Hints) -> NoReturn:

@@ -77,6 +77,8 @@ class LinkHub:
         self.inboxes: defaultdict[str, DriverInbox] = defaultdict(DriverInbox)
         self.certificates: dict[str, bytes] = {}
         """Of each node's latest link, open or closed."""
+        self.spent_rhos: dict[int, float] = {}
+        """Those of `EventBatch.spent_rhos` that the leader's account has not yet taken."""
         self.suspected_names: Collection[str] = ()
         self._own_links, self._clock = own_links, own_links.clock
         self._verdicts: Degradations = {}
@@ -115,6 +117,7 @@ class LinkHub:
     def set_epoch(self, epoch: int) -> None:
         """0 announces that this replica does not lead."""
         self._epoch = epoch
+        self.spent_rhos.clear()
         self._hints.clear()
         self._worker_hints.clear()
         self.inboxes = defaultdict(DriverInbox, {job: DriverInbox() for job in self._states})
@@ -250,6 +253,8 @@ class LinkHub:
                 for job, events in batch.events.items() if batch.epoch == self._epoch else ():
                     link.events.setdefault(job, []).extend(events)
                     self.inboxes[job].record_events(events)
+                for index, rho in batch.spent_rhos.items() if batch.epoch == self._epoch else ():
+                    self.spent_rhos[index] = max(rho, self.spent_rhos.get(index, 0.0))
         finally:
             sender.cancel()
             self.links.remove(link)

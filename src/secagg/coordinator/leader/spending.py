@@ -27,8 +27,12 @@ async def load_spending_account(term: StateStore) -> SpendingAccount:
     return await asyncio.to_thread(SpendingAccount, records, term.federation.epoch)
 
 
-async def record_own_counts(term: StateStore) -> NoReturn:
+async def record_own_counts(term: StateStore, spent_rhos: dict[int, float]) -> NoReturn:
+    """Drains `spent_rhos`, the counts by roster index that reach no job's driver."""
+
     async def commit_counts() -> None:
+        while spent_rhos:
+            term.spending.add_own_count(*spent_rhos.popitem())
         if record := term.spending.take_own_counts():
             await term.commit_records({record.key: encode(record)})
             logger.info(

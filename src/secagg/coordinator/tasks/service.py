@@ -311,7 +311,8 @@ class TaskService:
         )
         is_scheduled = bool(task.signed_policy)
         if violation := find_privacy_violation(task.request, policies, is_scheduled=is_scheduled):
-            return TaskOutcome(None, violation, 0, {})
+            is_refused = open_task.task_id not in self._inherited_ids
+            return TaskOutcome(None, violation, 0, {}, is_refused)
         timeout_seconds = max(_MIN_ANSWER_TIMEOUT_SECONDS, 2 * self._links.longest_liveness_seconds)
         leader = TaskLeader(
             open_task,
@@ -355,6 +356,7 @@ class TaskService:
             exclusions=exclusions,
             unlisted_counts=unlisted_counts,
             part_digests=tuple(map(compute_digest, parts)),
+            is_refused=outcome.is_refused,
         )
         last_part: Mapping[str, bytes] = records[-1] if records else {}
 

@@ -15,6 +15,7 @@ from secagg.protocol.jobs import DEFAULT_JOB, MAX_TOTAL_JOB_COUNT, validate_job_
 from secagg.protocol.messages import (
     MAX_SITE_MESSAGE_BYTES,
     NODE_BEHIND_CLOSE_CODE,
+    Report,
     SiteFrame,
     UnknownJob,
     unwrap_message,
@@ -104,6 +105,9 @@ class SessionRouter:
             if session := update_session(job):
                 await self._get_hub(job).receive_message(session, message)
             else:
+                # A recovery may have discarded the job together with the records of its spending.
+                if isinstance(message, Report) and message.spent_rho:
+                    self._links.send_spent_rho(index, message.spent_rho)
                 await websocket.send_bytes(encode(wrap_message(job, UnknownJob())))
 
         def set_departures(departure: Departure) -> None:

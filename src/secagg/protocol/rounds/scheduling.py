@@ -33,7 +33,7 @@ from secagg.protocol.rounds.joint_draw import (
 from secagg.protocol.rounds.link_sharing import compute_load
 from secagg.protocol.rounds.pacing import SLOW_FRACTION
 from secagg.protocol.rounds.presence import Presence
-from secagg.protocol.rounds.retry_rule import RetryRule
+from secagg.protocol.rounds.retry_sample import RetrySampleCheck
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
 from secagg.protocol.rounds.view import StateView
@@ -141,20 +141,6 @@ def _can_plan_early(view: StateView) -> bool:
         and view.policy.sample_size <= _MAX_EARLY_SAMPLE_SIZE
         and not view.state.revealed_sets
     )
-
-
-def _find_required_set(
-    view: StateView, sample: Collection[int], connected: Collection[int]
-) -> Collection[int]:
-    """Return the last opened set, if the retry may be unable to open any other from `sample`."""
-    if not view.state.revealed_sets:
-        return ()
-    rule = RetryRule(view, view.state.known_sums)
-    new_sites = {index for index in sample if index in connected} - rule.seen_sites
-    opened_set = rule.revealed_sets[-1]
-    if (rule.is_large_enough(new_sites) and not rule.is_full) or opened_set <= set(sample):
-        return ()
-    return opened_set if all(index in connected for index in opened_set) else ()
 
 
 def _get_arrival_grace_seconds(settings: Settings) -> float:
@@ -449,8 +435,8 @@ class Scheduler:
         if sum(index in connected for index in sample) < policy.min_survivors:
             # After a change of the policy or the roster, absent sites may displace connected ones.
             sample = self._draw(view, connected, present, window, now) or sample
-        if opened_set := _find_required_set(view, sample, connected):
-            sample = self._draw(view, connected, opened_set, window, now) or sample
+        if view.state.revealed_sets:
+            sample = self._revise_retry_sample(view, sample, connected, window, now)
         live_sites = [view.roster.sites[index] for index in sample if index in connected]
         organization_count = len({site.organization for site in live_sites})
         if len(live_sites) < policy.min_survivors or organization_count < policy.min_organizations:
@@ -460,6 +446,25 @@ class Scheduler:
                 f"min_organizations={policy.min_organizations}"
             )
         return sample
+
+    def _revise_retry_sample(
+        self,
+        view: StateView,
+        sample: list[int],
+        connected: Collection[int],
+        window: Window,
+        now: float,
+    ) -> list[int]:
+        """Prefer `sample`, then the opened set, then the sites that were in no opened set."""
+        check = RetrySampleCheck(view, connected)
+        if check.is_sufficient(sample):
+            return sample
+        if not check.opened_set <= check.usable_sites:
+            new_sample = self._draw(view, check.usable_sites, check.new_sites, window, now)
+            if new_sample and check.may_have_new_set(new_sample):
+                return new_sample
+        kept = check.opened_set if check.opened_set <= set(connected) else sample
+        return self._draw(view, connected, kept, window, now) or sample
 
     def _find_unprepared_sites(
         self, view: StateView, announced: list[int], due_at: float, now: float

@@ -68,6 +68,8 @@ class TaskOutcome:
     failure: str | None
     site_count: int
     exclusions: dict[TaskExclusion, bytes]
+    is_refused: bool = False
+    """See `TaskRecord`."""
 
 
 class TaskLeader:

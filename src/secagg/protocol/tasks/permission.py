@@ -31,7 +31,7 @@ def find_privacy_violation(
             remedy = (
                 f"Give the job {request.job} differential privacy, or run `secagg settings set "
                 f"DIRECTORY{format_job_option(request.job)}` with evaluation_is_exact=true or "
-                "evaluate_every=off"
+                "evaluate_every=never"
             )
         return (
             f"the job {largest.job} has differential privacy, and no epsilon would cover exact "

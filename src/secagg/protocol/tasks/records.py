@@ -100,6 +100,8 @@ class TaskRecord(Document, frozen=True, kw_only=True):
     """The further sites with each reason."""
     part_digests: tuple[Digest, ...] = ()
     """Of the parts of the compressed `TaskEvidence`."""
+    is_refused: bool = False
+    """Whether it failed before any leader invited a site, and so disclosed nothing."""
 
     @property
     def request(self) -> TaskRequest:

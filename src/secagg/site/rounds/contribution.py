@@ -178,7 +178,10 @@ class Contribution:
         await site.link.wait_for_upload_rate()
         if isinstance(result := await asyncio.shield(self._training), WithdrawalReason):
             return result
-        fingerprint = base_records.compute_update_fingerprint(site.fingerprint_secret, *result)
+        run_in_executor, (model, update) = asyncio.get_running_loop().run_in_executor, result
+        fingerprint = await run_in_executor(
+            site.executor, base_records.compute_update_fingerprint, site.fingerprint_secret, *result
+        )
         # A private sum has new noise, and a withdrawal would tell something about the result.
         requires_same_result = request.requires_same_result and not policy.is_private
         if requires_same_result and record.update_fingerprint is None:
@@ -189,20 +192,25 @@ class Contribution:
                 site.site_id,
             )
             return WithdrawalReason.RESULT_UNKNOWN
-        if requires_same_result and record.update_fingerprint != fingerprint:
+        if requires_same_result and not record.has_fingerprint(fingerprint):
             logger.error(
                 "site %s stays out of the sum: an earlier sum on this base holds another "
                 "result of its trainer, and the two sums would show the difference",
                 site.site_id,
             )
             return WithdrawalReason.RESULT_CHANGED
-        if policy.is_private:  # An exact sum under an earlier policy may hold the stored result.
-            fingerprint = record.update_fingerprint or fingerprint
-        report = await asyncio.get_running_loop().run_in_executor(
-            site.executor, self._participant.create_report, *result
+        metrics: dict[str, float] | None = base_records.select_finite_metrics(update)
+        if policy.is_private and record.update_fingerprint:
+            # An exact sum under an earlier policy may hold the stored result.
+            fingerprint, metrics = record.update_fingerprint, record.metrics
+        elif record.has_fingerprint(fingerprint) and record.metrics not in (None, metrics):
+            metrics = record.metrics or {}
+            update = base_records.RepeatedUpdate(update, metrics)
+        report = await run_in_executor(
+            site.executor, self._participant.create_report, model, update
         )
         await site.guard.update_base_record(
-            self._base, lambda record: replace(record, update_fingerprint=fingerprint)
+            self._base, lambda item: replace(item, update_fingerprint=fingerprint, metrics=metrics)
         )
         await site.audit_log.record_event(
             "report", self._participant.context, participants=request.participants

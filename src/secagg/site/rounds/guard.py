@@ -6,6 +6,7 @@ Each method returns only after the new state is durable.
 import asyncio
 import contextlib
 import fcntl
+import time
 from collections.abc import Callable, Iterator
 from functools import cached_property
 from pathlib import Path
@@ -32,6 +33,15 @@ from secagg.storage.files import (
 )
 
 _FILE_NAME = "guard.bin"
+_MAX_SUPERSEDED_POLICY_COUNT = 64
+
+
+class SupersededPolicy(Document, frozen=True):
+    """A former `policy_serial`, with the base version and Unix time of the run that raised it."""
+
+    serial: int
+    base_version: int
+    superseded_at: float
 
 
 class GuardState(Document, frozen=True, kw_only=True):
@@ -56,6 +66,17 @@ class GuardState(Document, frozen=True, kw_only=True):
     base_records: tuple[BaseRecord, ...] = ()
     """The records of the latest rounds in which the site reported or revealed, the newest first.
     The site applies the retry rule to them."""
+    superseded_policies: tuple[SupersededPolicy, ...] = ()
+    """The newest last. A scheduled evaluation under one of them may still be open."""
+
+    def get_min_evaluation_serial(self, version: int, min_time: float) -> int:
+        """Return the lowest policy serial that was acceptable for `version` since `min_time`."""
+        serials = (
+            item.serial
+            for item in self.superseded_policies
+            if version <= item.base_version and item.superseded_at >= min_time
+        )
+        return min(serials, default=self.policy_serial)
 
     @cached_property
     def incarnation(self) -> Incarnation:
@@ -117,7 +138,12 @@ class Guard:
         ):
             if value < minimum:
                 raise ProtocolError(f"{name} is {value}, expected at least {minimum}")
+        superseded = state.superseded_policies
+        if is_new_policy:
+            entry = SupersededPolicy(state.policy_serial, descriptor.base_version, time.time())
+            superseded = (*superseded, entry)[-_MAX_SUPERSEDED_POLICY_COUNT:]
         await self._store_changes(
+            superseded_policies=superseded,
             policy_serial=context.policy.serial,
             roster_serial=context.roster.serial,
             run_sequence_number=descriptor.sequence_number,
@@ -147,7 +173,7 @@ class Guard:
 
     async def reset_version(self, version: int, digest: bytes) -> None:
         """Only for the site's owner, who accepts the loss of versions; never for a coordinator."""
-        await self._store_changes(version=version, version_digest=digest)
+        await self._store_changes(version=version, version_digest=digest, superseded_policies=())
 
 
 def read_guard_state(data_directory: Path, job: str = DEFAULT_JOB) -> GuardState:

@@ -106,8 +106,6 @@ class TaskDuty:
         self._job = max(services.jobs.values(), key=lambda job: job.connection.status is not None)
         """An evaluation replaces it by its own. A sum uses any job that the federation has."""
         self._task: AuthorizedTask | None = None
-        self._min_policy_serial = 0
-        """As at the invitation, because a spare group is asked for its values much later."""
         self._withdrawal: TaskWithdrawal | None = None
         self._joined_descriptors: list[bytes] = []
         self._participant: TaskParticipant | None = None
@@ -193,7 +191,7 @@ class TaskDuty:
         if not self._job.link.clock.is_open:
             raise _DeclinedTaskError(TaskExclusion.UNAVAILABLE)
         self._require_budget(request)
-        self._task, self._min_policy_serial = task, self._job.guard.state.policy_serial
+        self._task = task
 
     def _require_budget(self, request: TaskRequest) -> None:
         """Exact sums would void the guarantee for which the site has counted its uploads."""
@@ -285,9 +283,11 @@ class TaskDuty:
         """The policy names no model, so it must be that of a version in the verified chain."""
         request = task.request
         policy = verify_policy(self._config.authority_key, task.signed_policy, request.job)
-        if policy.serial < (min_serial := self._min_policy_serial):
-            raise ProtocolError(f"policy serial is {policy.serial}, expected at least {min_serial}")
         version = request.models[0].version or 0
+        min_time = time.time() - request.timeout_seconds - MAX_REQUEST_AGE_SECONDS
+        min_serial = self._job.guard.state.get_min_evaluation_serial(version, min_time)
+        if policy.serial < min_serial:
+            raise ProtocolError(f"policy serial is {policy.serial}, expected at least {min_serial}")
         manifest = await self._fetch_verified_manifest(version)
         expected = create_scheduled_request(policy, manifest, request.timeout_seconds)
         if (request.task_id, request.models) != (expected.task_id, expected.models):
