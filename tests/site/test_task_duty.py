@@ -206,7 +206,7 @@ class MockSite:
             self.duty._services.guard.release_task_names()
         space = types.SimpleNamespace
         job = space(
-            link=space(clock=space(is_open=True)),
+            link=space(clock=space(is_open=True, open_seconds=float("inf"))),
             versions=space(get_roster=self._get_roster, verify=verify_signature, parse_roster=None),
             guard=space(state=self.guard_state),
             connection=space(
