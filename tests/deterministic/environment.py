@@ -132,7 +132,7 @@ def _replace_disk(patch):
     def get_status(loop, original, *arguments, **options):
         """Real timestamps would differ between runs."""
         now = loop.machine.get_unix_time()
-        times = {"st_mtime": now, "st_mtime_ns": 0, "st_ctime_ns": 0}
+        times = {"st_mtime": now, "st_atime_ns": 0, "st_mtime_ns": 0, "st_ctime_ns": 0}
         return os.stat_result(original(*arguments, **options)[:10], times)
 
     def get_usage(loop, _, path):
