@@ -60,6 +60,7 @@ async def serve_sessions(federation):
         is_ready=True,
         degradation=None,
         view=None,
+        federation=None,
         states={"default": None},
         wait_for_first_leader=AsyncMock(),
         send_event=lambda event, **_: event.departure and departures.put_nowait(event.departure),
