@@ -17,4 +17,6 @@ A stopped replica can hold only the groups that moved after it had stopped, so t
 **Cost.** `recover --from` downloads the archive once, as `restore` does. `replace` lists the buckets, and refuses without `--allow-loss` while none answers.
 It can still miss an old object that is corrupt in every bucket at its right size, until the scrub finds it or `--timeout` is long enough.
 
+[LOSS-107](bug-loss-107-replace-counts-unread-archive.md) has replaced this check by a whole read-back.
+
 **Tests.** `test_recover_copies_the_archived_files_that_no_bucket_returns` and `test_replace_counts_only_the_archived_versions_that_a_bucket_has_now`.

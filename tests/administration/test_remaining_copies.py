@@ -1,14 +1,20 @@
 """A replica counts as complete only after it has shown that it holds every file."""
 
+import asyncio
+from unittest import mock
+
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from secagg.administration.control.remaining_copies import (
+    _check_archive,
     check_remaining_copies,
     list_unconfirmed_files,
 )
 from secagg.administration.monitoring.report import collect_report
-from secagg.errors import ConfigurationError
+from secagg.errors import ConfigurationError, UnavailableError
+from secagg.protocol.messages import Endpoint
 from secagg.protocol.storage_status import RepairStatus
 from secagg.protocol.verdict import ProblemCode
 from secagg.protocol.wire import encode
@@ -81,3 +87,36 @@ def test_refusal_names_accept_loss_for_a_discarded_version(tmp_path):
 
     with pytest.raises(ConfigurationError, match=r"has seen version 2; .*`secagg accept-loss`"):
         run_operation(federation, [replica], check_after_restore, 5)
+
+
+@pytest.mark.parametrize(
+    ("first_versions", "second_versions", "expected"),
+    [
+        (range(32), (), []),
+        (range(1, 32), None, ["version(s) 0"]),
+        (range(24), range(20, 32), []),
+        (None, range(32), []),
+        (None, (), ["version(s) 0 to 31"]),
+    ],
+)
+def test_archived_version_counts_once_a_replica_has_read_it(
+    first_versions, second_versions, expected
+):
+    """A replica with the value None does not answer."""
+    held_versions, read_versions = {"first": first_versions, "second": second_versions}, []
+
+    async def is_version_held(endpoint, version, timeout_seconds):
+        if held_versions[endpoint.name] is None:
+            raise UnavailableError("the replica has stopped")
+        read_versions.extend({version}.intersection(held_versions[endpoint.name]))
+        return version in held_versions[endpoint.name]
+
+    client = mock.Mock(is_version_held=is_version_held)
+    client.directory.config.endpoints = [Endpoint(name, "localhost", 1) for name in held_versions]
+    status = replace(create_status(48), archive=mock.Mock(archived_groups=((0, 2),)))
+    statuses = dict.fromkeys(held_versions, status)
+
+    asyncio.run(_check_archive(client, 47, statuses))
+
+    assert list_unconfirmed_files(47, [*statuses.values()]) == expected
+    assert len(read_versions) == len(set(read_versions))

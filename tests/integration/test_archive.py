@@ -563,6 +563,20 @@ def test_replace_counts_only_the_archived_versions_that_a_bucket_has_now(create_
         check_copies(8)
 
 
+def test_replace_counts_no_object_that_fails_beside_a_stopped_bucket(create_archive):
+    archive = create_archive(replica_count=3)
+    *_, replaced = archive.nodes
+    archive.start_archive()
+    manifests = archive.wait_until_moved()
+    archive.cluster.stop_nodes(replaced)
+    archive.servers[0].overwrite_blob(manifests[5].delta)
+    archive.servers[1].kill()
+
+    error = read_error_output("coordinator", "replace", archive.path, replaced, "--timeout", 90)
+
+    assert "holds version(s) 5, and nothing" in " ".join(error.split())
+
+
 def test_archived_job_moves_too(create_archive, tmp_path):
     archive = create_archive(1)
     deployment, job = archive.deployment, test_jobs.JOB

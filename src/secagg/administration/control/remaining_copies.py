@@ -1,6 +1,9 @@
 """Whether the other replicas hold every version, before one replica is given up."""
 
 import asyncio
+import contextlib
+import logging
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -14,15 +17,26 @@ from secagg.protocol.messages import Endpoint
 from secagg.protocol.storage_status import RepairStatus
 from secagg.storage.history import format_versions
 
-_READ_BACK_FRACTION = 0.2
-"""Of the command's timeout. For this long, each replica rereads files of the buckets."""
+logger = logging.getLogger(__name__)
+
+_CONCURRENT_READ_COUNT = 4
+_READ_TIMEOUT_SECONDS = 600.0
+"""For one version of any size. The replica detects a stalled bucket much earlier."""
+_MAX_FAILED_READ_COUNT = 16
+"""For each replica. Each read from an unreachable bucket waits for its timeout."""
+_LOGGED_VERSION_COUNT = 100
+
+
+def _select_unconfirmed_versions(head_version: int, statuses: list[RepairStatus]) -> set[int]:
+    versions = set(range(head_version + 1))
+    for status in statuses:
+        versions -= set(range(status.checked_version_count)) - set(status.incomplete_versions)
+    return versions
 
 
 def list_unconfirmed_files(head_version: int, statuses: list[RepairStatus]) -> list[str]:
     """Describe what none of the replicas with these `statuses` has shown that it holds."""
-    versions = set(range(head_version + 1))
-    for status in statuses:
-        versions -= set(range(status.checked_version_count)) - set(status.incomplete_versions)
+    versions = _select_unconfirmed_versions(head_version, statuses)
     missing = [set(status.missing_files) for status in statuses if status.checked_version_count]
     descriptions = [f"version(s) {format_versions(versions)}"] if versions else []
     return descriptions + sorted(set.intersection(*missing) if missing else ())
@@ -44,16 +58,51 @@ async def check_remaining_copies(client: ClusterClient, name: str) -> bool:
     return has_answer
 
 
+def _mark_incomplete(status: RepairStatus, versions: Iterable[int]) -> RepairStatus:
+    return replace(status, incomplete_versions=tuple({*versions, *status.incomplete_versions}))
+
+
+async def _read_back_versions(
+    client: ClusterClient, endpoint: Endpoint, versions: set[int]
+) -> set[int]:
+    """Return those of the archived `versions` that the replica has read intact."""
+    if len(versions) >= _LOGGED_VERSION_COUNT:
+        logger.warning(
+            "%s is reading %d archived versions back. --allow-loss skips this, which is safe for "
+            "as long as you keep the replaced disk",
+            endpoint.name,
+            len(versions),
+        )
+    pending, held, failed = sorted(versions), set[int](), set[int]()
+
+    async def read_versions() -> None:
+        with contextlib.suppress(SecaggError):
+            while pending and len(failed) < _MAX_FAILED_READ_COUNT:
+                version = pending.pop()
+                is_held = await client.is_version_held(endpoint, version, _READ_TIMEOUT_SECONDS)
+                (held if is_held else failed).add(version)
+
+    await asyncio.gather(*(read_versions() for _ in range(_CONCURRENT_READ_COUNT)))
+    return held
+
+
 async def _check_archive(
-    client: ClusterClient, endpoint: Endpoint, status: RepairStatus
-) -> RepairStatus:
-    """Count each archived version as incomplete, unless the replica can find its files now."""
-    if status.archive is None or not status.archive.archived_groups:
-        return status
-    held = await client.list_held_versions(endpoint, _READ_BACK_FRACTION * client.timeout_seconds)
-    absent = set(list_archived_versions(status.archive.archived_groups)).difference(held)
-    versions = absent.union(status.incomplete_versions, status.archive.lost_versions)
-    return replace(status, incomplete_versions=tuple(sorted(versions)))
+    client: ClusterClient, head_version: int, statuses: dict[str, RepairStatus]
+) -> None:
+    """Mark each archived version in `statuses` as incomplete, until one replica has read it."""
+    reported = dict(statuses)
+    unread = {
+        name: set(list_archived_versions(status.archive.archived_groups))
+        for name, status in reported.items()
+        if status.archive
+    }
+    statuses.update((name, _mark_incomplete(reported[name], item)) for name, item in unread.items())
+    for endpoint in client.directory.config.endpoints:
+        if versions := unread.get(name := endpoint.name):
+            required = _select_unconfirmed_versions(head_version, [*statuses.values()])
+            required -= _select_unconfirmed_versions(head_version, [reported[name]])
+            versions -= await _read_back_versions(client, endpoint, versions & required)
+            statuses[name] = _mark_incomplete(reported[name], versions)
 
 
 async def _check_job_copies(client: ClusterClient, name: str, job_names: set[str]) -> bool:
@@ -74,7 +123,9 @@ async def _check_job_copies(client: ClusterClient, name: str, job_names: set[str
                 if endpoint.name != name:
                     storage = await client.get_storage_status(endpoint)
                     job_names.update(storage.job_names)
-                    statuses[endpoint.name] = await _check_archive(client, endpoint, storage.repair)
+                    status = storage.repair
+                    lost_versions = status.archive.lost_versions if status.archive else ()
+                    statuses[endpoint.name] = _mark_incomplete(status, lost_versions)
             except SecaggError:
                 statuses.pop(endpoint.name, None)
             await asyncio.sleep(RETRY_DELAY_SECONDS)
@@ -89,8 +140,11 @@ async def _check_job_copies(client: ClusterClient, name: str, job_names: set[str
     await run_until_first_returns(
         request_all(endpoints, poll_replica, client.timeout_seconds), wait_until_confirmed()
     )
+    await _check_archive(client, max([seen_version, *heads.values()]), statuses)
     if heads and (unconfirmed := list_unconfirmed()):
         remedy = "if those files are lost for good, pass --allow-loss"
+        if any(item.archive and item.archive.archived_groups for item in statuses.values()):
+            remedy = f"for archived versions, run `secagg archive check`; {remedy}"
         if seen_version > max(heads.values()):
             remedy += (
                 f". This directory has seen version {seen_version}; if `restore` or `recover` "

@@ -291,16 +291,18 @@ class ClusterClient:
     async def get_storage_status(self, endpoint: Endpoint) -> StorageStatus:
         return wire.decode(await self._get_body(endpoint, "/v1/storage"), StorageStatus)
 
-    async def list_held_versions(self, endpoint: Endpoint, read_seconds: float) -> list[int]:
-        """Return the archived versions that the replica finds on its disk or in a bucket now."""
+    async def is_version_held(
+        self, endpoint: Endpoint, version: int, timeout_seconds: float
+    ) -> bool:
+        """Whether the replica has the archived `version` on its disk, or has just read it back."""
         body = await self._client.request(
             endpoint,
             "GET",
             "/v1/archive/held",
-            params={"read_milliseconds": int(1000 * read_seconds)},
-            timeout_seconds=self.timeout_seconds,
+            params={"version": version},
+            timeout_seconds=timeout_seconds,
         )
-        return wire.decode(body, list[int])
+        return wire.decode(body, bool)
 
     async def confirm_vote(self, endpoint: Endpoint) -> x509.Certificate:
         """Return the replica's certificate. Raise `UnavailableError` unless it is in a quorum."""

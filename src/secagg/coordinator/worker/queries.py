@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from secagg.coordinator.archive.held_versions import list_held_versions
+from secagg.coordinator.archive.held_versions import is_version_held
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.http import (
     create_response,
@@ -103,7 +103,7 @@ class QueryHandlers:
             web.get("/v1/privacy", pace_queries(self.send_spending)),
             web.get("/v1/status", pace_queries(self.send_status)),
             web.get("/v1/storage", pace_queries(self.send_storage_status)),
-            web.get("/v1/archive/held", self.send_held_versions),
+            web.get("/v1/archive/held", self.send_is_version_held),
             web.get("/v1/replicas", self.send_replicas),
             web.get("/v1/vote", self.confirm_vote),
             web.get("/v1/audit", pace_queries(self.send_audit_records)),
@@ -377,9 +377,9 @@ class QueryHandlers:
             raise RequestError(ErrorCode.NOT_FOUND, "an aggregator stores no history")
         return create_response(await build_storage_status(self._services))
 
-    async def send_held_versions(self, request: web.Request) -> web.Response:
-        read_seconds = parse_integer(request, "read_milliseconds", maximum=2**31) / 1000
-        return create_response(await list_held_versions(self._services, read_seconds))
+    async def send_is_version_held(self, request: web.Request) -> web.Response:
+        version = parse_integer(request, "version")
+        return create_response(await is_version_held(self._services, version))
 
     async def send_replicas(self, request: web.Request) -> web.Response:
         return create_response(self._services.config.replicas)

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from secagg.protocol.wire import BlobRef
 from secagg.storage.archive.buckets import Buckets, LostBlobError
-from secagg.storage.archive.destination import DestinationError, get_object_name
+from secagg.storage.archive.destination import DestinationError
 
 
 @dataclass
@@ -40,23 +40,3 @@ async def read_back_versions(
                 pending.pop()
     result.unread_versions = {versions_by_blob[blob] for blob in pending} - result.lost_versions
     return result
-
-
-async def list_absent_versions(
-    buckets: Buckets, job: str, versions_by_blob: Mapping[BlobRef, int]
-) -> set[int]:
-    """Return those with a file that no answering destination lists with its size."""
-    absent = set(versions_by_blob)
-    listings = [asyncio.create_task(item.list_sizes(job)) for item in buckets.destinations]
-    try:
-        for listing in asyncio.as_completed(listings):
-            with contextlib.suppress(DestinationError):
-                sizes = await listing
-                absent = {blob for blob in absent if sizes.get(get_object_name(blob)) != blob.size}
-            if not absent:
-                break
-    finally:
-        for task in listings:
-            task.cancel()
-        await asyncio.gather(*listings, return_exceptions=True)
-    return {versions_by_blob[blob] for blob in absent}
