@@ -2,6 +2,7 @@
 
 import re
 import shutil
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,16 +11,22 @@ from secagg.administration.authority.record import lock_authority
 from secagg.administration.backups.directory import Backup
 from secagg.administration.backups.history import list_manifests
 from secagg.administration.directories import FederationDirectory
+from secagg.administration.recovery import restore
+from secagg.administration.recovery.sources import Survey
+from secagg.cluster.peers import PeerClient
+from secagg.cluster.rebuild_rules import LedgerSummary
+from secagg.cluster.replica_disk import summarize_ledger
 from secagg.errors import ConfigurationError
+from secagg.protocol.operations import AuditRecord
 from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
-from secagg.protocol.rounds.state import get_version_key
+from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.tags import Tag
 from secagg.protocol.wire import BlobRef, encode
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from secagg.storage.ledger.chain import list_superseded, trace_chain
-from secagg.storage.ledger.directory import open_node_ledger
+from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
 from tests.administration.test_backup_update import MockClient, run_backup
 from tests.administration.test_ledger_damage import (
     run_recover,
@@ -237,3 +244,103 @@ def test_discard_keeps_the_base_and_the_tags_of_the_kept_version(client, node, t
 
     state = read_stored_state(node)
     assert (state.signed_base, state.tags) == (base, {"moved": tags[1], "kept": tags[2]})
+
+
+def write_logged_command(node, command, values, **changes):
+    state = read_stored_state(node)
+    record = AuditRecord(
+        sequence_number=state.sequence_number + 1,
+        time=0.0,
+        operator="operator",
+        key_fingerprint="",
+        command=command,
+        values=values,
+    )
+    state = replace(state, sequence_number=record.sequence_number, **changes)
+    write_records(node, {get_audit_key(record.sequence_number): encode(record)}, state)
+
+
+def write_tag_command(client, name, version):
+    tags = read_stored_state(client.node).tags
+    previous_version = tags[name].version if name in tags else None
+    values = {"tag": name, "version": version, "previous_version": previous_version}
+    tags[name] = Tag(version, client.items[version].digest)
+    write_logged_command(client.node, "ChangeTag", values, tags=tags)
+
+
+@pytest.mark.parametrize("command", ["recover", "restore"])
+def test_discard_after_a_restore_finds_earlier_tags_in_the_log(client, node, tmp_path, command):
+    for version in (1, 2, HEAD_VERSION - 1, HEAD_VERSION):
+        write_tag_command(client, "moved", version)
+    write_tag_command(client, "new", HEAD_VERSION)
+    values = {"job": "other", "tag": "new", "version": HEAD_VERSION, "previous_version": 3}
+    write_logged_command(node, "ChangeTag", values)
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    shutil.rmtree(node.ledger_directory)
+    run_restore(backup, node)
+
+    if command == "recover":
+        run_recover(node, EARLIER_VERSION, accepts_disclosure=True)
+    else:
+        run_backup(client, backup := Backup(tmp_path / "second-backup"))
+        run_restore(backup, node, version=EARLIER_VERSION, accepts_disclosure=True)
+
+    assert read_stored_state(node).tags == {"moved": Tag(2, client.items[2].digest)}
+
+
+def test_restore_names_the_later_commands_of_its_own_disk(client, node, tmp_path):
+    write_tag_command(client, "earlier", 1)
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    assert run_restore(backup, node).later_data is None
+    write_tag_command(client, "production", 2)
+    write_logged_command(node, "ChangeBase", {"base": "revert to version 1", "job": "other"})
+    write_records(node, {"secagg/tasks/1": b""})
+
+    assert (
+        "2 command(s) that the backup lacks (the tag production, the revert to version 1 of job "
+        "other) and 1 task result(s)"
+    ) in run_restore(backup, node).later_data
+
+
+def test_restore_names_a_peers_commands_and_keeps_its_spending(client, node, tmp_path, monkeypatch):
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    write_logged_command(node, "ChangeBase", {"base": "revert to version 1"})
+    write_records(node, {f"{SPENDING_KEY_PREFIX}1": b"spending"})
+    expected_records = read_all_records(node)
+    peer_ledger = LedgerDirectory(node.ledger_directory.rename(tmp_path / "peer-ledger"))
+    summary = summarize_ledger(peer_ledger, peer_ledger.read_headers().values())
+    survey = Survey(LedgerSummary(), {"replica-2": summary})
+
+    async def fetch_chain_page(peers, names, entry_id):
+        return [peer_ledger.read_entry(entry_id)]
+
+    monkeypatch.setattr(restore, "survey_replicas", mock.AsyncMock(return_value=survey))
+    monkeypatch.setattr(PeerClient, "fetch_chain_page", fetch_chain_page)
+
+    plan = run_restore(backup, node)
+
+    assert "replica-2 has 1 command(s) that the backup lacks (the revert to" in plan.later_data
+    assert expected_records.items() <= read_all_records(node).items()
+
+
+@pytest.mark.parametrize("successor", ["command", "version"])
+def test_refusal_names_the_branch_with_the_discarded_commands(client, node, tmp_path, successor):
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    write_tag_command(client, "production", 1)
+    run_restore(backup, node)
+    use_recovery(node)
+    if successor == "command":
+        write_logged_command(node, "ChangeMembership", {"incarnation": 1})
+    else:
+        publish_from_base(node)
+
+    refusal = read_refusal(node, None, [get_forks_path(node)])
+    [name] = re.findall(r"--branch (\w+) continues", refusal)
+    losses = run_recover(node, branch_name=name)
+
+    assert "of a branch that this recovery does not continue" in losses
+    assert "production" in read_stored_state(node).tags
+
+
+def test_refused_return_names_a_pending_recovery_of_another_replica(node):
+    assert "run this command there" in read_refusal(node, None, [get_forks_path(node)])

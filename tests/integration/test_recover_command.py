@@ -212,3 +212,17 @@ def test_restore_discards_no_version_of_a_replica_that_did_not_answer(
     assert deployment.get_status().head_version == 1
     assert deployment.call_client(lambda client: client.get_head()) == expected_head
     deployment.wait_until_complete(target.config.name)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PROM-113: no reachable disk has the recovery entry"
+)
+def test_another_replica_undoes_a_recovery_before_the_restart(create_deployment):
+    deployment, _ = train_and_stop(create_deployment, 3)
+    recovered, holder, _ = deployment.cluster.nodes.values()
+    recover(recovered, "--version", 1, "--accept-disclosure")
+
+    recover(holder, "--from", open_node_ledger(holder).forks.path)
+
+    deployment.cluster.start_all_nodes()
+    assert deployment.get_status().head_version == 2

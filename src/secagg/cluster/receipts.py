@@ -40,6 +40,11 @@ def _read_file(path: Path) -> bytes:
         return b""
 
 
+def list_acceptance_paths(directory: NodeDirectory) -> list[Path]:
+    """Return the files of `invalidate_receipts` and `write_successor_tag`."""
+    return [_get_path(directory, suffix) for suffix in ("salt", *_SUCCESSOR_TAG_SUFFIXES)]
+
+
 def invalidate_receipts(directory: NodeDirectory) -> None:
     write_durably(_get_path(directory, "salt"), os.urandom(16))
 

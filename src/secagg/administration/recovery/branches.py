@@ -50,6 +50,11 @@ def select_branch(
     candidates = _remove_prefixes(
         [item for item in branches if request.has_versions(item) and _has_surplus(item, current)]
     )
+    diverged = [
+        item
+        for item in sorted(branches, key=lambda item: item.head.header.position, reverse=True)
+        if request.has_versions(item) and _has_diverged(item, current)
+    ]
     if request.name is not None:
         cause = f"no source has branch={request.name!r}"
     elif len(candidates) > 1:
@@ -59,16 +64,22 @@ def select_branch(
         cause = f"the discarded history lacks the current {lost_version}"
     elif candidates:
         return candidates[0]
+    elif diverged:
+        cause = "each discarded history lacks versions or commands of the current one"
     elif request.has_versions(current):
         cause = (
-            "no source has a discarded history with anything that the current one lacks. Run the "
-            "command on a replica that held that history, or offer its `forks` with --from"
+            "no source has a discarded history with anything that the current one lacks. If the "
+            "cluster has not restarted since a `recover` or `restore` on another replica, that is "
+            "still pending, and takes effect at the next start: run this command there. Otherwise "
+            "run it on a replica that held the discarded history, or offer its `forks` with --from"
         )
     else:
         return current  # The selection of the versions names the one that is missing.
+    listed = {get_branch_name(item): item for item in (*candidates, *diverged)}
     options = "".join(
-        f"\n  --branch {get_branch_name(item)} continues from {describe_versions(item.versions)}"
-        for item in candidates
+        f"\n  --branch {name} continues from {describe_versions(item.versions)}, with "
+        f"{len(item.commands)} command(s) in its log"
+        for name, item in listed.items()
     )
     raise ConfigurationError(
         f"nothing was changed, because {cause}. The current history has "
@@ -83,9 +94,14 @@ def _has_surplus(branch: SourceHistory, current: SourceHistory) -> bool:
     return (
         branch.versions == current.versions
         and branch.commands.keys() >= current.commands.keys()
-        and not is_recovery_entry(branch.head.header)
-        and branch.head.header.chain_tip not in {item.id for item in current.chain.headers}
+        and _has_diverged(branch, current)
     )
+
+
+def _has_diverged(branch: SourceHistory, current: SourceHistory) -> bool:
+    """Whether a cluster has committed records in `branch` that are outside the current chain."""
+    header, chain_ids = branch.head.header, {item.id for item in current.chain.headers}
+    return not is_recovery_entry(header) and header.chain_tip not in chain_ids
 
 
 def _remove_prefixes(branches: Sequence[SourceHistory]) -> list[SourceHistory]:

@@ -185,7 +185,9 @@ async def _prepare_job(
             version,
             lambda blob: read_intact_blob(blobs, blob),
             kept_base,
-            kept_commands.select_kept_tags(state, version, kept_state),
+            kept_commands.select_kept_tags(
+                state, items[: version + 1], kept_state, source.commands.values()
+            ),
         )
     state = replace(state, archived_groups=archived_groups)
     head = items[version].manifest

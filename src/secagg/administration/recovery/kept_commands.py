@@ -3,10 +3,11 @@
 The next version ends a revert or a replacement, and a tag may have moved to a discarded version.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 from secagg.administration.queries.client import EncodedManifest
-from secagg.protocol.jobs import format_job_suffix
+from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
+from secagg.protocol.operations import AuditRecord, ChangeTag
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.signed_base import SignedBase
@@ -30,15 +31,42 @@ def find_kept_base(
 
 
 def select_kept_tags(
-    state: ClusterState, version: int, kept_state: ClusterState | None
+    state: ClusterState,
+    items: Sequence[EncodedManifest],
+    kept_state: ClusterState | None,
+    commands: Collection[AuditRecord],
 ) -> dict[str, Tag]:
-    """A tag of a discarded version returns to what it named at `version`, or else is deleted."""
+    """A tag of a version after `items` returns to what it named before, or else is deleted."""
     earlier_tags = kept_state.tags if kept_state else {}
-    tags = {
-        name: tag if tag.version <= version else earlier_tags.get(name)
-        for name, tag in state.tags.items()
-    }
-    return {name: tag for name, tag in tags.items() if tag is not None}
+    tags = {}
+    for name, tag in state.tags.items():
+        if tag.version < len(items):
+            tags[name] = tag
+        elif name in earlier_tags:
+            tags[name] = earlier_tags[name]
+        else:  # A restore, a migration and a gap each leave the command log without its states.
+            versions = _iterate_earlier_versions(commands, state.job, name, tag.version)
+            if (
+                version := next((item for item in versions if item < len(items)), None)
+            ) is not None:
+                tags[name] = Tag(version, items[version].digest)
+    return tags
+
+
+def _iterate_earlier_versions(
+    commands: Iterable[AuditRecord], job: str, name: str, version: int
+) -> Iterator[int]:
+    """Yield what the tag named before `version`, newest first.
+
+    The log also has commands that a recovery has undone, so this follows `previous_version`.
+    """
+    for record in sorted(commands, key=lambda item: item.sequence_number, reverse=True):
+        values = record.values
+        change = (values.get("job", DEFAULT_JOB), values.get("tag"), values.get("version"))
+        if record.command == ChangeTag.__name__ and change == (job, name, version):
+            if not isinstance(previous_version := values.get("previous_version"), int):
+                return
+            yield (version := previous_version)
 
 
 def describe_discarded_bases(

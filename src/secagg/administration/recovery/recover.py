@@ -5,6 +5,7 @@ recovery entry, whose new recovery ID outranks every other entry. The next rebui
 """
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
@@ -49,7 +50,7 @@ from secagg.cluster.data_replacement import (
     require_service_user,
 )
 from secagg.cluster.migration.files import has_released_store
-from secagg.cluster.migration.single_replica import migrate_stopped_replica
+from secagg.cluster.migration.single_replica import Migration, plan_stopped_migration
 from secagg.cluster.rebuild_rules import RANDOM_ID_BYTES, LedgerSummary, plan_recovery
 from secagg.cluster.recovery_entry import commit_recovery_entry
 from secagg.configuration import NodeDirectory
@@ -127,19 +128,21 @@ async def recover_from_disk(
     """
     check_replica(node)
     offered = [open_offered_ledger(path) for path in source_paths]
-    with lock_node_directory(node):
+    with lock_node_directory(node), contextlib.ExitStack() as stack:
         finish_replacement(node)
-        migrate_stopped_replica(node)
+        migration = plan_stopped_migration(node)
         create_directory(node.data_directory)
-        survey = await survey_replicas(node)
+        preview = stack.enter_context(migration.open_preview())
+        survey = await survey_replicas(preview)
         summaries = {}
         for path, ledger in zip(source_paths, offered, strict=True):
             summaries[str(path)] = summarize_source(path, ledger)
             _check_federation(node, path, ledger, summaries[str(path)])
-        file_ids = [key for item in (open_node_ledger(node), *offered) for key in item.list_ids()]
+        ledgers = (open_node_ledger(preview), *offered)
+        file_ids = [key for item in ledgers for key in item.list_ids()]
         request = _create_branch_request(version, branch_name, survey, summaries)
-        async with open_entry_pool(node, offered, survey) as pool:
-            choice = await choose_history(node, pool, survey, summaries, file_ids, request)
+        async with open_entry_pool(preview, offered, survey) as pool:
+            choice = await choose_history(preview, pool, survey, summaries, file_ids, request)
             source = choice.history
             other_summaries = [*survey.peer_summaries.values(), *summaries.values()]
             read_backs = await copy_offered_files(node, source, version, source_paths)
@@ -157,6 +160,7 @@ async def recover_from_disk(
                 if kept := continuation.jobs.get(discard.job):
                     discard.require_acceptance(node.config, kept.state.signed_policy, roster or b"")
             confirm(Findings(continuation.versions, discards, losses, survey.unreachable_names))
+            migration.commit_changes()
             return await _commit_recovery(
                 node, choice, continuation, survey, other_summaries, discards, read_backs
             )
@@ -164,6 +168,7 @@ async def recover_from_disk(
 
 async def install_chain(
     node: NodeDirectory,
+    migration: Migration,
     entries: Sequence[Entry],
     survey: Survey,
     version: RequestedVersions,
@@ -183,6 +188,7 @@ async def install_chain(
     choice = Choice(source, [], ())
     continuation = await prepare_continuation(node, choice, version, survey, iterate_entries)
     summaries = survey.peer_summaries.values()
+    migration.commit_changes()
     return await _commit_recovery(node, choice, continuation, survey, summaries, discards, {})
 
 
@@ -307,8 +313,6 @@ async def _commit_recovery(
     if has_released_store(node):  # It must stay in place until the whole ledger replaces it.
         new_chain = list(create_import_entries(sorted(source.records.items())))
     tip_id = new_chain[-1].id if new_chain else await asyncio.to_thread(_write_chain, node, source)
-    commit_recovery_entry(node, plan, replace(content, previous=tip_id), new_chain)
-    delete_copy_record(node)
     own_states = survey.states.get(node.config.name, {})
     has_other_branch = source.find_missing_head(own_states) or any(
         item.head_manifest.version > continuation.versions[job] for job, item in own_states.items()
@@ -321,6 +325,9 @@ async def _commit_recovery(
         {job: lists[index] for job, lists in locations.items() if lists[index]}
         for index in range(3)
     )
+    commit_recovery_entry(node, plan, replace(content, previous=tip_id), new_chain)
+    with contextlib.suppress(OSError):  # The next start deletes it, and keeps the entry's chain.
+        delete_copy_record(node)
     return RestoreReport(
         {job: item.items[-1] for job, item in continuation.jobs.items()},
         ledger.forks.path if has_other_branch else None,

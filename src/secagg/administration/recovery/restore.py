@@ -6,7 +6,7 @@ step, which `recover` shares, takes effect, so a command that refuses or is kill
 
 import contextlib
 import shutil
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from dataclasses import replace as replace_fields
 from pathlib import Path
@@ -37,6 +37,7 @@ from secagg.administration.queries.client import EncodedManifest
 from secagg.administration.recovery.continuation import open_job_blobs
 from secagg.administration.recovery.discarded_versions import DiscardVersions
 from secagg.administration.recovery.kept_commands import describe_discarded_bases
+from secagg.administration.recovery.later_records import LaterRecords, read_later_records
 from secagg.administration.recovery.recover import (
     RestoreReport,
     check_replica,
@@ -49,19 +50,18 @@ from secagg.cluster.data_replacement import (
     lock_node_directory,
 )
 from secagg.cluster.migration.files import has_released_store
-from secagg.cluster.migration.single_replica import migrate_stopped_replica
+from secagg.cluster.migration.single_replica import Migration, plan_stopped_migration
 from secagg.configuration import Genesis, NodeDirectory, get_job_directory
 from secagg.errors import ConfigurationError
 from secagg.protocol import wire
 from secagg.protocol.archive import GroupRanges, list_archived_versions
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.operations import AuditRecord
-from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
 from secagg.protocol.rounds.state import ClusterState, get_roster_key
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import create_directory
 from secagg.storage.history import read_intact_blob
-from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
+from secagg.storage.ledger.directory import LedgerDirectory
 from secagg.storage.ledger.entry import Entry, create_import_entries
 from secagg.storage.parity import correct_blob
 
@@ -73,7 +73,7 @@ class RestorePlan:
     backup_damage: Sequence[str]
     """Sentences that name the damaged files, and what they cost."""
     later_data: str | None
-    """Describes what the replica's own disk has beyond the backup, and `recover` would keep."""
+    """Describes what the surveyed disks have beyond the backup, and `recover` would keep."""
     discarded_commands: Sequence[str]
     """Sentences that name the reverts and replacements of the discarded versions."""
     unreachable_names: Sequence[str]
@@ -121,19 +121,32 @@ async def restore_backup(
         raise ConfigurationError(f"{path} is inside {node.data_directory}; move it out first")
     with lock_node_directory(node):
         finish_replacement(node)
+        migration = Migration(node)
         with contextlib.suppress(ConfigurationError):  # The plan names a store that remains.
-            migrate_stopped_replica(node)
+            migration = plan_stopped_migration(node)
+        has_unread_store = has_released_store(node) and not migration.has_store
         backup = open_backup(path, sources, node)
         verified_jobs = verify_jobs(backup, index, versions, report_progress)
         if verified_jobs[DEFAULT_JOB].history.manifests[0].data != genesis.manifest:
             raise ConfigurationError(f"version 0 of {path} differs from {node.genesis_path}")
-        survey = await survey_replicas(node)
-        lost_versions = _describe_lost_versions(index, verified_jobs, survey)
-        _refuse_later_peer(lost_versions, survey)
-        later_data = _describe_released_store(node, index)
-        if later_data is None and config.name in lost_versions:
-            later_data = _format_findings(config.name, lost_versions[config.name])
-        discards = _list_discards(node, index, survey, versions, lost_versions, accepts_disclosure)
+        with migration.open_preview() as preview:
+            survey = await survey_replicas(preview)
+            lost_versions = _describe_lost_versions(index, verified_jobs, survey)
+            _refuse_later_peer(lost_versions, survey)
+            backup_records = verified_jobs[DEFAULT_JOB].history.records
+            later = await read_later_records(preview, survey, backup_records)
+        findings = [
+            _format_findings(
+                name, [*lost_versions.get(name, {}).values(), later.findings.get(name)]
+            )
+            for name in sorted({*lost_versions, *later.findings})
+        ]
+        if has_unread_store:
+            findings.append(_describe_released_store(node, index))
+        later_data = "; ".join(findings) or None
+        discards = _list_discards(
+            has_unread_store, index, survey, versions, lost_versions, accepts_disclosure
+        )
         for discard in (item for item in discards if item.job in verified_jobs):
             rosters = (backup.read_blob(blob) for blob in reversed(index.rosters))
             discard.require_acceptance(
@@ -159,9 +172,10 @@ async def restore_backup(
                 node,
                 report_progress,
             )
-        entries = _create_entries(index, verified_jobs, archived_groups, node, genesis)
+        entries = _create_entries(index, verified_jobs, archived_groups, later, node, genesis)
         report = await install_chain(
             node,
+            migration,
             entries,
             survey,
             versions,
@@ -218,12 +232,13 @@ def _describe_lost_versions(
     return descriptions
 
 
-def _format_findings(name: str, findings: Mapping[str, str]) -> str:
-    return f"{name} has {' and '.join(findings.values())}, which `secagg coordinator recover` keeps"
+def _format_findings(name: str, findings: Iterable[str | None]) -> str:
+    description = " and ".join(filter(None, findings))
+    return f"{name} has {description}, which `secagg coordinator recover` keeps"
 
 
 def _list_discards(
-    node: NodeDirectory,
+    has_unread_store: bool,
     index: BackupIndex,
     survey: Survey,
     versions: Mapping[str, int],
@@ -234,7 +249,7 @@ def _list_discards(
     jobs = {job for findings in lost_versions.values() for job in findings}
     jobs.update(job for job, version in versions.items() if version != index.head_versions[job])
     discards = []
-    if has_released_store(node):
+    if has_unread_store:
         jobs.discard(DEFAULT_JOB)
         discards.append(DiscardVersions(versions[DEFAULT_JOB], None, accepts_disclosure))
     for job in sorted(jobs):
@@ -249,16 +264,16 @@ def _list_discards(
 def _refuse_later_peer(lost_versions: Mapping[str, Mapping[str, str]], survey: Survey) -> None:
     """Versions are discarded only after the operator has stopped every replica."""
     if survey.peer_summaries and lost_versions:
-        descriptions = (_format_findings(*item) for item in lost_versions.items())
+        descriptions = (
+            _format_findings(name, item.values()) for name, item in lost_versions.items()
+        )
         raise ConfigurationError(
             f"nothing was changed, because {'; '.join(descriptions)}. If that fails, "
             "or to discard them, repeat this command while every replica is stopped"
         )
 
 
-def _describe_released_store(node: NodeDirectory, index: BackupIndex) -> str | None:
-    if not has_released_store(node):
-        return None
+def _describe_released_store(node: NodeDirectory, index: BackupIndex) -> str:
     return (
         f"{node.config.name} has a store of the previous release, which may have versions "
         f"after the backup's version {index.head_version}. Starting every replica keeps them"
@@ -332,12 +347,13 @@ def _create_entries(
     index: BackupIndex,
     verified_jobs: Mapping[str, VerifiedBackup],
     archived_groups: Mapping[str, GroupRanges],
+    later: LaterRecords,
     node: NodeDirectory,
     genesis: Genesis,
 ) -> list[Entry]:
     """Return a whole chain with the backup's records, whose last entry has all states.
 
-    The replica's own command log and certificates stay, although the commands lose their effect.
+    The replicas' command logs and revocations stay, although the other commands lose their effect.
     """
     verified = verified_jobs[DEFAULT_JOB]
     history, store = verified.history, BlobStore(node.blob_directory)
@@ -354,7 +370,7 @@ def _create_entries(
     rosters = [first_roster, *(blob for blob in index.rosters if blob in verified.blobs)]
     signed_renewals = select_latest_renewals(index.authority_key, index.signed_renewals, store)
     records = {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
-    records |= _read_permanent_records(node) | history.records
+    records |= {**later.permanent_records, **history.records}
     records |= create_aggregator_records(index, signed_renewals)
     commands = (value for key, value in records.items() if key.startswith(AUDIT_PREFIX))
     command_numbers = (wire.decode(value, AuditRecord).sequence_number + 1 for value in commands)
@@ -364,7 +380,9 @@ def _create_entries(
         roster=rosters[-1],
         renewals=store.write_blob(0, signed_renewals) if signed_renewals else None,
         signed_revocations=tuple(
-            dict.fromkeys((*state.signed_revocations, *index.signed_revocations))
+            dict.fromkeys(
+                (*state.signed_revocations, *index.signed_revocations, *later.signed_revocations)
+            )
         ),
         sequence_number=max([state.sequence_number, *command_numbers]),
     )
@@ -380,14 +398,3 @@ def _create_entries(
         deleted_keys=(),
     )
     return [*entries, head]
-
-
-def _read_permanent_records(node: NodeDirectory) -> dict[str, bytes]:
-    """Return the commands and the privacy spending of every intact entry, also beyond a gap."""
-    ledger = open_node_ledger(node)
-    return {
-        key: value
-        for entry in filter(None, map(ledger.read_entry, ledger.list_ids()))
-        for key, value in entry.records.items()
-        if key.startswith((AUDIT_PREFIX, SPENDING_KEY_PREFIX))
-    }

@@ -58,10 +58,7 @@ class SourceHistory:
 
     @cached_property
     def commands(self) -> dict[tuple[int, float], AuditRecord]:
-        """By sequence number and time, which no change of the format alters."""
-        values = (item for key, item in self.records.items() if key.startswith(AUDIT_PREFIX))
-        records = (wire.decode(value, AuditRecord) for value in values)
-        return {(record.sequence_number, record.time): record for record in records}
+        return index_commands(self.records)
 
     def list_commands_beyond(self, other: "SourceHistory") -> list[AuditRecord]:
         return [record for key, record in self.commands.items() if key not in other.commands]
@@ -91,6 +88,13 @@ class SourceHistory:
             if version > (other_version := other.versions.get(job, NO_VERSION))
             for record in commands
         )
+
+
+def index_commands(records: Mapping[str, bytes]) -> dict[tuple[int, float], AuditRecord]:
+    """Return the commands by sequence number and time, which no change of the format alters."""
+    values = (item for key, item in records.items() if key.startswith(AUDIT_PREFIX))
+    commands = (wire.decode(value, AuditRecord) for value in values)
+    return {(record.sequence_number, record.time): record for record in commands}
 
 
 def count_versions(states: Mapping[str, ClusterState]) -> int:

@@ -1,6 +1,10 @@
 """The migration of the only replica, which needs no running process."""
 
+import contextlib
 import shutil
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
 
 from secagg.cluster.migration import files
 from secagg.cluster.migration.export import (
@@ -17,8 +21,49 @@ from secagg.errors import ConfigurationError
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.ledger.chain import select_head
-from secagg.storage.ledger.directory import open_node_ledger
-from secagg.storage.ledger.entry import LEDGER_FORMAT_VERSION
+from secagg.storage.ledger.directory import LedgerDirectory, open_node_ledger
+from secagg.storage.ledger.entry import LEDGER_FORMAT_VERSION, Entry
+
+
+@dataclass(frozen=True)
+class Migration:
+    """What converts the store of a single replica. Nothing changes until `commit_changes`."""
+
+    node: NodeDirectory
+    entries: Sequence[Entry] | None = None
+    """The new ledger, or None if the present one stays."""
+    has_store: bool = False
+
+    def commit_changes(self) -> None:
+        if self.entries is not None:
+            if self.has_store:
+                invalidate_job_receipts(self.node)
+            files.replace_released_store(self.node, self.entries)
+        elif self.has_store:
+            files.archive_sqlite_store(self.node)
+
+    @contextlib.contextmanager
+    def open_preview(self) -> Iterator[NodeDirectory]:
+        """Yield the node with a temporary copy of the ledger that `commit_changes` installs."""
+        if self.entries is None:
+            yield self.node
+            return
+        preview = _PreviewDirectory(self.node.path)
+        shutil.rmtree(preview.ledger_directory, ignore_errors=True)
+        try:
+            ledger = LedgerDirectory(preview.ledger_directory)
+            ledger.write_entries(self.entries)
+            if self.entries:
+                ledger.write_released(self.entries[-1].id)
+            yield preview
+        finally:
+            shutil.rmtree(preview.ledger_directory, ignore_errors=True)
+
+
+class _PreviewDirectory(NodeDirectory):
+    @property
+    def ledger_directory(self) -> Path:
+        return self.data_directory / "ledger.preview"
 
 
 def migrate_single_replica(node: NodeDirectory) -> None:
@@ -27,38 +72,43 @@ def migrate_single_replica(node: NodeDirectory) -> None:
     Raise `ConfigurationError` if a record is lost, or if the store lacks a version of the ledger.
     """
     files.finish_migration(node)
+    _plan_migration(node).commit_changes()
+
+
+def _plan_migration(node: NodeDirectory) -> Migration:
     if files.get_sqlite_path(node).exists():
         records = _read_records(node)
         if (state := _read_ledger_state(node)) is not None:
             if count_versions(records) <= 1:
                 # The previous release has started on the converted directory, from its genesis.
-                return files.archive_sqlite_store(node)
+                return Migration(node, has_store=True)
             _require_version(node, records, state)
         is_new = not records and files.has_only_initial_blobs(node)
         entries = (
             create_initial_entries(node) if is_new else create_entries(records, [node.config.name])
         )
-        invalidate_job_receipts(node)
-        files.replace_released_store(node, entries)
-    elif (
+        return Migration(node, entries, has_store=True)
+    if (
         not node.ledger_directory.exists()
         and files.has_only_initial_blobs(node)
         and node.genesis_path.read_bytes()[0] < LEDGER_FORMAT_VERSION
     ):
-        files.replace_released_store(node, create_initial_entries(node))
+        return Migration(node, create_initial_entries(node))
+    return Migration(node)
 
 
-def migrate_stopped_replica(node: NodeDirectory) -> None:
-    """Convert the store for `recover`, or raise `ConfigurationError`. The caller locks `node`."""
+def plan_stopped_migration(node: NodeDirectory) -> Migration:
+    """Read the store for `recover`, or raise `ConfigurationError`. The caller locks `node`."""
     files.finish_migration(node)
     if len(node.config.replicas) == 1:
-        migrate_single_replica(node)
-    elif files.has_released_store(node):
+        return _plan_migration(node)
+    if files.has_released_store(node):
         raise ConfigurationError(
             f"{node.data_directory} holds the store of the previous release, which only a majority "
             "of its disks can convert, and nothing was changed. Start every replica, or recover "
             "with the previous release first, or run `secagg restore`"
         )
+    return Migration(node)
 
 
 def _read_records(node: NodeDirectory) -> dict[str, bytes]:

@@ -168,6 +168,9 @@ class LedgerDirectory:
                 self.forks.write_entries([entry])
             self.delete_entries([entry_id])
 
+    def list_released_paths(self) -> list[Path]:
+        return [path / _RELEASED_NAME for path in self._paths]
+
     def _iterate_released(self) -> Iterator[EntryId]:
         for path in self._paths:
             data = _read_file(path / _RELEASED_NAME, files.read_state_file) or b""
