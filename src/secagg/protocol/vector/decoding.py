@@ -7,6 +7,7 @@ survivor's tensor has a zero, and otherwise half a step of the grid.
 a delta, and `test_word_vectors.py` beside it a second implementation.
 """
 
+import functools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
@@ -29,7 +30,7 @@ from secagg.protocol.vector.grid import Grid
 from secagg.protocol.vector.model import BLOCK_VALUES, Model, Segment
 from secagg.protocol.vector.rounding import Rounding, plan_rounding
 from secagg.protocol.vector.server_step import ServerOptimizer
-from secagg.protocol.vector.signs import restrict_signs
+from secagg.protocol.vector.signs import Signs, restrict_signs
 from secagg.protocol.vector.trailer import Totals
 
 _METRIC_DIGITS = 7
@@ -108,14 +109,17 @@ def plan_decoding(
         totals = replace(totals, magnitudes=(scale.clip_norm,) * len(base.tensors))
         rounding = plan_private_rounding(base, upload_format, scale, survivor_positions)
     else:
-        rounding = plan_rounding(
+        plan_for_totals = functools.partial(
+            plan_rounding,
             base,
             upload_format,
-            totals,
-            policy,
+            policy=policy,
             survivor_positions=survivor_positions,
             has_slow_downloads=has_slow_downloads,
         )
+        rounding = plan_for_totals(totals)
+        if rounding.coarse_tensor_names:
+            rounding = plan_for_totals(_assume_planned_signs(totals, upload_format, base, rounding))
     if names := rounding.coarse_tensor_names:
         return DecodingFailure(
             AbortReason.MISSED_FLOOR,
@@ -128,6 +132,23 @@ def plan_decoding(
         return VersionDecoder(upload_format, base, totals, rounding)
     optimizer = ServerOptimizer(policy, base, previous, totals, rounding)
     return VersionDecoder(upload_format, base, totals, optimizer.rounding, optimizer)
+
+
+def _assume_planned_signs(
+    totals: Totals, upload_format: UploadFormat, base: Model, rounding: Rounding
+) -> Totals:
+    """Waive the relative accuracy of the coarse tensors that were not planned as nonnegative.
+
+    Only dropouts returned their negative values. An abort would lose the committed uploads of the
+    sites that have left. The absolute floor still applies.
+    """
+    coarse_names = set(rounding.coarse_tensor_names)
+    tensors = zip(base.tensors, totals.signs, upload_format.nonnegative_flags, strict=True)
+    signs = tuple(
+        item | Signs.NEGATIVE if tensor.name in coarse_names and not is_nonnegative else item
+        for tensor, item, is_nonnegative in tensors
+    )
+    return replace(totals, signs=signs)
 
 
 class VersionDecoder:
