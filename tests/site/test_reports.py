@@ -238,6 +238,22 @@ def test_result_beyond_provisional_limits_is_kept_and_not_called_an_outlier(scen
     assert "as an outlier" not in caplog.text and not scenario.list_withdrawals()
 
 
+@pytest.mark.parametrize(("limit", "expected_count"), [(1.0, 1), (2.0**30, 0)])
+def test_exceeded_provisional_limit_is_logged_once_without_a_plan(
+    scenario, caplog, limit, expected_count
+):
+    async def script():
+        await scenario.advance_to_phase(Phase.SIZE_REVEAL)
+        run = scenario.rounds.run.state.digest
+        limits = LimitsRequest(run, {Size.SAMPLE_COUNT: limit}, is_provisional=True)
+        await scenario.exchange(limits, limits, LimitsRequest(run, {}))
+
+    scenario.run_script(script)
+    errors = [record.getMessage() for record in caplog.records if record.levelname == "ERROR"]
+    assert len(errors) == expected_count
+    assert all("provisional limit sample_count=1;" in message for message in errors)
+
+
 def test_site_above_a_signed_maximum_shares_no_report(scenario, caplog):
     rounds, membership = scenario.rounds, scenario.membership
 

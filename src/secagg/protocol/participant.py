@@ -262,12 +262,15 @@ class Participant(MaskingSite):
     @property
     def is_upload_withheld(self) -> bool:
         """Whether the update exceeds provisional limits. The caller then ignores the plan."""
+        return self.find_provisional_limit_error() is not None
+
+    def find_provisional_limit_error(self) -> OutlierError | None:
         if self._reported and self._limits_request and self._limits_request.is_provisional:
             try:
                 self._validate_limits(self._reported)
-            except OutlierError:
-                return True
-        return False
+            except OutlierError as error:
+                return error
+        return None
 
     def accept_upload_request(self, request: UploadRequest) -> None:
         """The limits are optional: the leader skips them if no reporter can exceed them."""

@@ -82,6 +82,7 @@ class Contribution:
         self._report: ReportAnswer | None = None
         """Set once its records are durable."""
         self._is_uploading = False
+        self._has_logged_provisional_limit = False
         self._withdrawal: Withdrawal | None = None
         """It is final, and answers every later request."""
         self._has_ended = False
@@ -104,17 +105,14 @@ class Contribution:
                 return self._withdrawal or self._report
             case LimitsRequest():
                 try:
-                    return participant.answer_limits(request)
+                    answer = participant.answer_limits(request)
                 except OutlierError as error:
                     self._cancel_task()
                     self._withdrawal = self._withdraw_outlier(error)
                     return self._withdrawal
+                self._log_exceeded_provisional_limit()
+                return answer
             case UploadRequest() if participant.is_upload_withheld:
-                logger.info(
-                    "site %s uploads after the last report: its result exceeds the outlier limits "
-                    "of the previous round, and this round's are not known yet",
-                    self._site.site_id,
-                )
                 return None
             case UploadRequest():
                 participant.accept_upload_request(request)
@@ -161,6 +159,21 @@ class Contribution:
             withdrawal = Withdrawal(self._run, WithdrawalReason.REFUSED_REQUEST)
         self._withdrawal = withdrawal
         await self._site.connection.send(withdrawal)
+
+    def _log_exceeded_provisional_limit(self) -> None:
+        """A withheld answer discloses as much as a withdrawal, even if no plan follows."""
+        error = self._participant.find_provisional_limit_error()
+        if error is None or self._has_logged_provisional_limit:
+            return
+        self._has_logged_provisional_limit = True
+        logger.error(
+            "site %s withholds its upload until the outlier limits are final, which shows the "
+            "coordinator that its result exceeds the provisional limit %s=%g; no action is needed "
+            "unless this repeats with changing limits, which can disclose that size",
+            self._site.site_id,
+            error.size,
+            error.limit,
+        )
 
     def _withdraw_outlier(self, error: OutlierError) -> Withdrawal:
         logger.error("site %s stays out of the sum as an outlier: %s", self._site.site_id, error)
