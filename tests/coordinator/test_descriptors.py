@@ -71,7 +71,7 @@ def test_full_worker_refuses_sessions_and_still_serves_requests(tmp_path, monkey
             writer.transport.abort()
 
     async def serve_and_check():
-        admission = Admission(SimpleNamespace(health=health))
+        admission = Admission(SimpleNamespace(health=health, federation=None))
         admission.get_site_index = lambda request: 0
         server = asyncio.create_task(
             serve_forever(

@@ -169,6 +169,7 @@ def test_upload_from_outside_the_bound_set_is_refused(coordinator):
 
 @pytest.mark.parametrize("source_version", [None, 0], ids=["replacement", "revert"])
 def test_new_base_needs_accepted_disclosure_and_starts_a_new_round(coordinator, source_version):
+    coordinator.complete_round()  # A revert needs an earlier version.
     coordinator.advance_to_reveal()
     coordinator.open_vector()
 

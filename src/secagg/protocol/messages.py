@@ -178,6 +178,8 @@ class ReportRequest(Message, frozen=True):
     participants: bytes
     requires_same_result: bool = False
     """Whether an opened vector may hold the update that the site last sent on this base."""
+    accepts_unknown_result: bool = False
+    """Whether the site may report even then if it has no record of that update."""
 
 
 class SumConfirmRequest(Message, frozen=True):

@@ -251,7 +251,11 @@ def _create_content(
     sequence_number = max(item.state.sequence_number for item in continuation.jobs.values())
     states = {
         job: create_recovered_state(
-            replace(item.state, sequence_number=sequence_number), nonce, recovery_count, now
+            replace(item.state, sequence_number=sequence_number),
+            nonce,
+            recovery_count,
+            now,
+            accepts_disclosure=any(item.accepts_disclosure for item in discards if item.job == job),
         )
         for job, item in continuation.jobs.items()
     }

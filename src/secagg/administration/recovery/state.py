@@ -32,7 +32,12 @@ def _advance_counter(value: int, recovery_count: int) -> int:
 
 
 def create_recovered_state(
-    state: ClusterState, recovery_nonce: bytes, recovery_count: int, now: float
+    state: ClusterState,
+    recovery_nonce: bytes,
+    recovery_count: int,
+    now: float,
+    *,
+    accepts_disclosure: bool = False,
 ) -> ClusterState:
     """Return `state` paused, without its open attempt, and waiting for an incarnation.
 
@@ -47,7 +52,9 @@ def create_recovered_state(
         state,
         revealed_sets=sums.revealed_sets,
         # The lost history may have opened a vector with the changed results.
-        retry=replace(state.retry, accepts_changed_results=False),
+        retry=replace(
+            state.retry, accepts_changed_results=False, accepts_unknown_results=accepts_disclosure
+        ),
         recovery_nonce=recovery_nonce,
         signed_incarnation=b"",
         epoch=_advance_counter(state.epoch, recovery_count),

@@ -97,8 +97,8 @@ def build_requests(
 def _build_participant_requests(view: RunView, position: int) -> list[Request]:
     run = view.state
     if run.phase is Phase.REPORT and view.participants[position] and not view.reporters[position]:
-        requires_same_result = view.requires_same_result(position)
-        return [ReportRequest(run.digest, view.participant_bitmap, requires_same_result)]
+        flags = view.requires_same_result(position), run.accepts_unknown_results
+        return [ReportRequest(run.digest, view.participant_bitmap, *flags)]
     if not view.reporters[position]:
         return []
     requests: list[Request] = []

@@ -38,7 +38,12 @@ def derive_retry_state(
         if item is Exclusion.RESULT_CHANGED
     }
     if run.state.phase is Phase.PUBLISH:
-        retry = replace(retry, accepts_changed_results=False, opened_limits=run.limits)
+        retry = replace(
+            retry,
+            accepts_changed_results=False,
+            accepts_unknown_results=False,
+            opened_limits=run.limits,
+        )
     elif RetryRule(run.context, KnownSums()).is_large_enough(changed_sites):
         # An equal set shows only how these sites' results changed together.
         retry = replace(retry, accepts_changed_results=True)

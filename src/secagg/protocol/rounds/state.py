@@ -145,6 +145,8 @@ class Run(Document, frozen=True, kw_only=True):
     settings name metrics."""
     revealed_positions: bytes = b""
     """The bitmap of the sites that may report only the result that they last sent in this round."""
+    accepts_unknown_results: bool = False
+    """As in `RetryState`."""
 
     early_limits: Limits | None = None
     """The outlier limits that were committed with an early plan. A site that exceeds them withholds
@@ -258,6 +260,9 @@ class RetryState(Document, frozen=True, kw_only=True):
     `secagg retry allow` resets it."""
     accepts_changed_results: bool = False
     """Enough sites' results have changed since the last opened vector to hide each other."""
+    accepts_unknown_results: bool = False
+    """The operator has accepted the disclosure of a recovery that repeats this round, so a site
+    that has no record of its earlier result need not withdraw."""
     timed_out_sites: bytes = b""
     """The packed roster indexes of the sites whose trainers outlasted the last attempt. They are
     awaited only until the report deadline."""

@@ -231,6 +231,7 @@ def close_shares(
         group_key_digest=group_key_digest,
         group_key_offsets=offsets_blob,
         revealed_positions=pack_positions(seen_sites, context.size),
+        accepts_unknown_results=state.retry.accepts_unknown_results,
     )
     return Proposal(state, blobs)
 

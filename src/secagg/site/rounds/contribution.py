@@ -197,6 +197,8 @@ class Contribution:
         )
         # A private sum has new noise, and a withdrawal would tell something about the result.
         requires_same_result = request.requires_same_result and not policy.is_private
+        if request.accepts_unknown_result and record.update_fingerprint is None:
+            requires_same_result = False
         if requires_same_result and record.update_fingerprint is None:
             logger.error(
                 "site %s stays out of the sum: an earlier sum on this base may hold another "
