@@ -8,7 +8,7 @@
 the ctime that an earlier release recorded stays valid, even if the `chown` precedes the upgraded release's first start.
 The inode alone is not enough, because ext4 reuses the number at once.
 
-**Cost.** A copy over the existing file is no longer noticed. Such a copy keeps the newer entries too. A file system without birth times,
+**Cost.** This fix missed a restore in place, which was [LOSS-105](bug-loss-105-restore-in-place.md). A file system without birth times,
 such as NFS 3, keeps the ctime and with it this wait, because the alternative is to miss a restored majority.
 
 **Tests.** `tests/cluster/test_replica_disk.py`.

@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from secagg.cluster.disk_evidence import DiskEvidence
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.storage.files import read_birth_time_ns
+from secagg.storage.ledger.directory import open_node_ledger
 from tests.deterministic.federation import Layout, write_federation
 from tests.support.corruption import corrupt_directory
 
@@ -52,6 +54,53 @@ def test_restored_files_are_a_copy_even_with_their_inode_numbers(node, tmp_path,
     )
 
     assert ReplicaDisk(node).create_summary().is_copy
+
+
+RESTORE_COMMANDS = [
+    "cp -a backup/. $DATA",
+    "cp -r backup/. $DATA",
+    "rm -r $DATA/ledger && cp -a backup/. $DATA",
+    "rsync -a --ignore-times --inplace backup/ $DATA",
+    "rsync -a --ignore-times --inplace --delete backup/ $DATA",
+    "rsync -a --modify-window=-1 backup/ $DATA",
+    "rsync -a --modify-window=-1 --inplace --delete backup/ $DATA",
+    "tar -cC backup . | tar -xC $DATA",
+    "tar -cC backup --format=posix . | tar -xC $DATA --overwrite",
+]
+
+
+@pytest.mark.parametrize("command", RESTORE_COMMANDS)
+@pytest.mark.parametrize("event", ["start", "acknowledgement", "release"])
+def test_restore_in_place_is_a_copy_until_the_replica_has_caught_up(node, tmp_path, command, event):
+    if command.startswith("rsync") and not shutil.which("rsync"):
+        pytest.skip("rsync is not installed")
+    if "--modify-window" in command and read_birth_time_ns(node.data_directory) is None:
+        pytest.skip("the file system has no birth times")
+    evidence, ledger = DiskEvidence(node), open_node_ledger(node)
+    entry_id = ledger.read_released()
+    evidence.adopt_files()
+    subprocess.run(["cp", "-a", node.data_directory, tmp_path / "backup"], check=True)
+    time.sleep(TIMESTAMP_STEP_SECONDS)
+    {
+        "start": evidence.adopt_files,
+        "acknowledgement": lambda: evidence.record_acknowledgements((), {"a": entry_id}),
+        "release": lambda: ledger.write_released(entry_id),
+    }[event]()
+    assert not ReplicaDisk(node).create_summary().is_copy
+    time.sleep(TIMESTAMP_STEP_SECONDS)
+
+    environment = os.environ | {"DATA": str(node.data_directory)}
+    subprocess.run(command, shell=True, check=True, cwd=tmp_path, env=environment)
+
+    assert ReplicaDisk(node).create_summary().is_copy
+    evidence.record_acknowledgements((), {"b": entry_id})
+    assert ReplicaDisk(node).create_summary().is_copy
+    evidence.adopt_files()
+    assert not ReplicaDisk(node).create_summary().is_copy
+    time.sleep(TIMESTAMP_STEP_SECONDS)
+    subprocess.run(["chmod", "-R", "g+r", node.data_directory], check=True)
+    has_birth_times = read_birth_time_ns(node.data_directory) is not None
+    assert ReplicaDisk(node).create_summary().is_copy != has_birth_times
 
 
 @pytest.mark.parametrize("error_number", [errno.EBADMSG, errno.EUCLEAN])

@@ -198,7 +198,7 @@ class Replica:
             self.send_signal(signal.SIGCONT)
 
     def restore_disk(self, *, is_file_copy=False):
-        """A block-level snapshot keeps the inode of `anchor`, the only one that a replica reads."""
+        """A block-level snapshot keeps `anchor`, and has no file that is born after its mtime."""
         directory = self.directory.data_directory
         directory.mkdir(exist_ok=True)
         keeps_anchor = not is_file_copy and (directory / "anchor").exists()
@@ -207,7 +207,8 @@ class Replica:
             return [item for item in path.iterdir() if item.name != "anchor" or not keeps_anchor]
 
         subprocess.run(["rm", "-rf", *list_paths(directory)], check=True)
-        subprocess.run(["cp", "-a", *list_paths(self._copy_path), directory], check=True)
+        command = ["cp", "-a"] if is_file_copy else ["cp", "-a", "--no-preserve=timestamps"]
+        subprocess.run([*command, *list_paths(self._copy_path), directory], check=True)
 
     def create_gateway(self):
         directory = self.directory

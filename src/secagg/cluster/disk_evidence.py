@@ -14,6 +14,7 @@ import threading
 import weakref
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
@@ -30,7 +31,11 @@ from secagg.storage.files import (
 )
 from secagg.storage.ledger.acknowledged_entry import AcknowledgedEntry
 from secagg.storage.ledger.chain import select_head
+from secagg.storage.ledger.directory import open_node_ledger
 from secagg.storage.ledger.entry import EntryHeader, EntryId
+
+_COPY_IDENTITY = (0, 0)
+"""No file has it, so the record keeps the finding after the timestamps have changed."""
 
 
 @dataclass(frozen=True)
@@ -55,7 +60,7 @@ class Confirmations:
 
 class _Record(msgspec.Struct, frozen=True):
     anchor_identity: tuple[int, int] | None = None
-    """The inode of the file `anchor`, and a time at which it existed. A copy is created later."""
+    """The inode of the file `anchor`, and a time by which it was written. A copy is later."""
     acknowledgements: Acknowledgements = Acknowledgements()
 
     def is_copied(self, anchor_identity: tuple[int, int] | None) -> bool:
@@ -65,12 +70,24 @@ class _Record(msgspec.Struct, frozen=True):
         return inode != self.anchor_identity[0] or time_ns > self.anchor_identity[1]
 
 
+def _is_backdated(path: Path, min_birth_time_ns: int = 0) -> bool:
+    """Whether the file was created after its mtime, as only a copy of an earlier file is.
+
+    This also holds for a copy in place, if `write_durably` has replaced the file since the backup.
+    """
+    birth_time_ns = read_birth_time_ns(path) or 0  # First, because a core may replace the file.
+    with contextlib.suppress(FileNotFoundError):
+        return birth_time_ns > min_birth_time_ns and birth_time_ns > path.stat().st_mtime_ns
+    return False
+
+
 class DiskEvidence:
     """The methods that read or write a file block, and may run in any thread."""
 
     def __init__(self, directory: NodeDirectory) -> None:
         self._anchor_path = directory.data_directory / "anchor"
         self._record_path = directory.data_directory / "disk-evidence"
+        self._released_paths = open_node_ledger(directory).list_released_paths()
         self._record_lock = threading.Lock()
         self._recovery_ids: tuple[bytes, ...] = ()
         """Those of the generation in which the replica runs, or last ran."""
@@ -116,7 +133,7 @@ class DiskEvidence:
         """`confirmations` must be from before the ledger was read."""
         with self._record_lock:
             record = self._read_record()
-            is_copy = record.is_copied(self._read_anchor_identity())
+            is_copy = self._is_copy(record)
         return replace(
             summary,
             is_verified=confirmations is not None and confirmations.is_stored(summary.headers),
@@ -130,8 +147,16 @@ class DiskEvidence:
         return _Record()
 
     def _write_record(self, record: _Record) -> None:
-        if record != self._read_record():
-            write_state_file(self._record_path, msgspec.msgpack.encode(record))
+        write_state_file(self._record_path, msgspec.msgpack.encode(record))
+
+    def _is_copy(self, record: _Record) -> bool:
+        """A restore in place keeps `anchor`. `adopt_files` covers the files that precede it."""
+        if record.anchor_identity is None:
+            return False
+        if record.is_copied(self._read_anchor_identity()) or _is_backdated(self._record_path):
+            return True
+        record_time_ns = self._record_path.stat().st_mtime_ns
+        return any(_is_backdated(path, record_time_ns) for path in self._released_paths)
 
     def _read_anchor_identity(self) -> tuple[int, int] | None:
         """The ctime is only a fallback, because `chown` and `chmod` change it."""
@@ -139,10 +164,14 @@ class DiskEvidence:
             status = self._anchor_path.stat()
         except FileNotFoundError:
             return None
-        return status.st_ino, read_birth_time_ns(self._anchor_path) or status.st_ctime_ns
+        birth_time_ns = read_birth_time_ns(self._anchor_path) or status.st_ctime_ns
+        return status.st_ino, max(birth_time_ns, min(status.st_mtime_ns, status.st_ctime_ns))
 
     def adopt_files(self) -> None:
-        """Call this once the replica has caught up. Its files then no longer count as a copy."""
+        """Call this once the replica has caught up. Its files then no longer count as a copy.
+
+        It replaces even an unchanged record, so that the restore of any earlier backup shows.
+        """
         with self._record_lock:
             if not self._anchor_path.exists():
                 write_durably(self._anchor_path, b"")
@@ -159,4 +188,6 @@ class DiskEvidence:
             merged = dict(earlier.entry_ids if earlier.recovery_ids == recovery_ids else ())
             merged |= {name: max(item, merged.get(name, item)) for name, item in entry_ids.items()}
             acknowledgements = Acknowledgements(recovery_ids, tuple(sorted(merged.items())))
-            self._write_record(replace(record, acknowledgements=acknowledgements))
+            if acknowledgements != earlier:
+                identity = _COPY_IDENTITY if self._is_copy(record) else record.anchor_identity
+                self._write_record(_Record(identity, acknowledgements))

@@ -172,8 +172,8 @@ class LedgerDirectory:
         return [path / _RELEASED_NAME for path in self._paths]
 
     def _iterate_released(self) -> Iterator[EntryId]:
-        for path in self._paths:
-            data = _read_file(path / _RELEASED_NAME, files.read_state_file) or b""
+        for path in self.list_released_paths():
+            data = _read_file(path, files.read_state_file) or b""
             if entry_id := parse_entry_id(data.decode(errors="replace")):
                 yield entry_id
 
