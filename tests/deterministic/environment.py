@@ -25,6 +25,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from secagg.cluster import disk_evidence
 from secagg.coordinator import health_reporter, http, probes
 from secagg.coordinator.ingest import cpu_meter
 from secagg.identity.server_tls import ServerCredentials
@@ -147,6 +148,7 @@ def _replace_disk(patch):
         intercept_call(patch, os, name, write_file)
     for name in ("stat", "fstat"):
         intercept_call(patch, os, name, get_status)
+    intercept_call(patch, disk_evidence, "read_birth_time_ns", lambda *_: None)
     intercept_call(patch, fcntl, "flock", lock_file)
     intercept_call(patch, shutil, "disk_usage", get_usage)
 
