@@ -159,6 +159,8 @@ class ReplicaMember:
                 await self._reject_recoveries(request.recovery_ids)
             case messages.JoinRequest():
                 return await self._admit_replica(request)
+            case messages.RelayRequest():
+                return await self._peers.forward_request(request)
             case _:
                 assert_never(request)
         return None

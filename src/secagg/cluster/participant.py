@@ -98,25 +98,29 @@ class Participant:
             if self._config.name not in start.members:
                 return
             try:
-                await self._store_start(start, request.source_names)
+                await self._store_start(start, request)
             except (OSError, asyncio.CancelledError):  # A hung disk ends with a cancellation.
                 self._exchange.record_store_failure()
                 raise
             self._stored_start = start.header
 
-    async def _store_start(self, start: Entry, source_names: Sequence[str]) -> None:
-        source_names = sorted(source_names, key=lambda name: name not in self._exchange.reports)
+    async def _store_start(self, start: Entry, request: ConfirmRequest) -> None:
+        peers = self._peers.create_relayed_client(request.relay_names)
+        reachable_names = {*self._exchange.reports, *request.relay_names}
+        source_names = sorted(request.source_names, key=lambda name: name not in reachable_names)
         for entry_id in (start.previous, *start.header.state_entry_ids):
-            await self._copy_chain(entry_id, source_names)
+            await self._copy_chain(entry_id, peers, source_names)
         await self._write_entries([start])
         await run_in_thread_to_completion(lambda: self._disk.delete_repeated_starts(start.header))
 
     async def _write_entries(self, entries: Sequence[Entry]) -> None:
         await run_in_thread_to_completion(lambda: self._disk.write_entries(entries))
 
-    async def _copy_chain(self, entry_id: EntryId | None, source_names: Sequence[str]) -> None:
+    async def _copy_chain(
+        self, entry_id: EntryId | None, peers: PeerClient, source_names: Sequence[str]
+    ) -> None:
         while entry_id := await asyncio.to_thread(self._disk.find_missing_entry, entry_id):
-            await self._write_entries(await self._peers.fetch_chain_page(source_names, entry_id))
+            await self._write_entries(await peers.fetch_chain_page(source_names, entry_id))
 
     async def launch_generation(self, request: LaunchRequest) -> None:
         async with self._lock:
@@ -227,7 +231,8 @@ class Participant:
         newest = head or start
         for entry_id in (newest.previous, *newest.state_entry_ids, head.id if head else None):
             try:
-                await self._copy_chain(entry_id, list(summaries))  # The first to answer first.
+                # The first to answer is asked first.
+                await self._copy_chain(entry_id, self._peers, list(summaries))
             except (
                 MissingEntryError,
                 OSError,

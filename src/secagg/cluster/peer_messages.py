@@ -83,6 +83,8 @@ class ConfirmRequest(Request, frozen=True):
     encoded_start: bytes
     source_names: tuple[str, ...]
     """The participants, from which a member copies what it lacks of the chain."""
+    relay_names: dict[str, str] = {}
+    """For each source that the receiver may not reach, the replica that forwards its requests."""
 
 
 class LaunchRequest(Request, frozen=True):
@@ -106,6 +108,21 @@ class JoinRequest(Request, frozen=True):
     etcd_version: Version
 
 
+class RelayRequest(Request, frozen=True):
+    """Forward a request of a rebuild, and return the reply. To the target, it is merely late."""
+
+    target_name: str
+    request: (
+        ReportRequest
+        | SummaryRequest
+        | EntriesRequest
+        | OfferRequest
+        | ConfirmRequest
+        | LaunchRequest
+    )
+    timeout_seconds: float
+
+
 AnyRequest = (
     ReportRequest
     | PeerReportsRequest
@@ -116,4 +133,5 @@ AnyRequest = (
     | LaunchRequest
     | RejectRequest
     | JoinRequest
+    | RelayRequest
 )

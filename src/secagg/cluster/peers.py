@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import copy
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
 from typing import Any, TypeVar, cast
 
 import aiohttp
@@ -12,6 +13,7 @@ from aiohttp import web
 from secagg.cluster.peer_messages import (
     AnyRequest,
     EntriesRequest,
+    RelayRequest,
     Request,
     SummaryRequest,
 )
@@ -83,12 +85,27 @@ class PeerClient:
         self._peers = {peer.name: peer for peer in config.replicas if peer.name != config.name}
         self._session = aiohttp.ClientSession(connector=LifoConnector(ssl=ssl_context))
         self._requests: set[asyncio.Task[None]] = set()
+        self.relay_names: Mapping[str, str] = {}
+        """By target: the replica that forwards the requests."""
+
+    def create_relayed_client(self, relay_names: Mapping[str, str]) -> "PeerClient":
+        """The result shares this client's connections, and must not be closed."""
+        client = copy.copy(self)
+        client.relay_names = relay_names
+        return client
+
+    async def forward_request(self, relay: RelayRequest) -> object:
+        if (name := relay.target_name) not in self._peers:
+            raise UnavailableError(f"target_name={name} is none of its peers")
+        return await self.send_request(name, relay.request, object, relay.timeout_seconds)
 
     async def send_request(
         self, name: str, request: Request, reply_type: type[ReplyT], timeout_seconds: float
     ) -> ReplyT:
         """Raise `RefusalError` if the peer refuses, and else `UnavailableError` for a failure."""
-        peer = self._peers[name]
+        if name in self.relay_names:
+            request = RelayRequest(name, cast(Any, request), timeout_seconds)
+        peer = self._peers[self.relay_names.get(name, name)]
         url = f"{format_url(peer.host, peer.ports.supervisor)}{_PATH}"
         try:
             async with (

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -19,6 +20,16 @@ _STORE_FAILURE_SECONDS = 10.0
 """For this long after a failed write, a rebuild only reads this replica's disk."""
 _STEADY_POLL_FACTOR = 16
 """The intervals of the requests to the peers and to etcd are this much longer in a steady state."""
+
+
+@dataclass(frozen=True)
+class RebuildInputs:
+    """The replicas that this one can include in a rebuild."""
+
+    summaries: dict[str, LedgerSummary]
+    relay_names: dict[str, str] = field(default_factory=dict)
+    """By target: the peer that reaches a replica which this one does not."""
+    relayed_reports: dict[str, Report] = field(default_factory=dict)
 
 
 class ReportExchange:
@@ -202,6 +213,30 @@ class ReportExchange:
         self._peer_summaries = summaries
         return summaries | {self.name: own_summary}
 
+    async def add_relayed_replicas(self, summaries: dict[str, LedgerSummary]) -> RebuildInputs:
+        """If `summaries` permit no rebuild, add the replicas that only a peer reaches.
+
+        The ledger keeps such a replica as a member. Of three replicas, that peer reaches all.
+        """
+        absent_names = set(self._replica_names) - self.reports.keys() - summaries.keys()
+        if (
+            not absent_names
+            or not 2 < self.majority_size <= len(summaries)
+            or isinstance(rebuild_rules.plan_rebuild(self._replica_names, summaries), RebuildPlan)
+        ):
+            return RebuildInputs(summaries)
+        replies = await self._peers.request_all(
+            summaries.keys(), PeerReportsRequest(), list[Report], 2 * REPORT_TIMEOUT_SECONDS
+        )
+        relay_names, reports = {}, {}
+        for peer_name, peer_reports in reversed(replies.items()):  # The first to answer is kept.
+            for report in peer_reports:
+                if report.name in absent_names:
+                    relay_names[report.name], reports[report.name] = peer_name, report
+        relayed = await self._peers.create_relayed_client(relay_names).fetch_summaries(relay_names)
+        return RebuildInputs(summaries | relayed, relay_names, reports)
+
     async def forecast_rebuild(self) -> RebuildPlan | None:
-        plan = rebuild_rules.plan_rebuild(self._replica_names, await self.collect_summaries())
+        inputs = await self.add_relayed_replicas(await self.collect_summaries())
+        plan = rebuild_rules.plan_rebuild(self._replica_names, inputs.summaries)
         return None if isinstance(plan, str) else plan

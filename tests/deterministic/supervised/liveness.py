@@ -67,7 +67,7 @@ def is_progress_required(scenario):
         return False
     if scenario.restarts_first:
         return is_progress_required(scenario._replace(second_links=(), gap_seconds=0.0))
-    return not scenario.second_links and (len(indexes) == 3 or len(scenario.restarted) == 1)
+    return not scenario.second_links
 
 
 def _list_subsets(items):

@@ -22,6 +22,12 @@ SCENARIOS = {
         3, (), ((1, 2),), restarted=(0, 2), distant=2
     ),
     "member_restarts_beside_a_lossy_replica": Scenario(3, restarted=(1,), lossy=2),
+    "five_restart_and_none_reaches_all": Scenario(
+        5, list_links((0, 3), (1, 4), (2, 3)), restarted=(0, 1, 2, 3, 4)
+    ),
+    "majority_of_five_restarts_and_none_reaches_all": Scenario(
+        5, list_links((0, 3), (1, 4), (2, 3)), restarted=(0, 1, 3)
+    ),
     "end_restarts_and_the_other_end_fails": Scenario(
         3, list_links((1, 2)), list_links((0, 2)), restarted=(1,), restarts_first=True
     ),
