@@ -1,8 +1,13 @@
 """Directed schedules for the ledger's write order, and for the removal and addition of members."""
 
+import asyncio
+
 import pytest
 
+from secagg.coordinator.ledger import writer
 from secagg.coordinator.ledger.members import MAX_ABSENT_SECONDS
+from secagg.coordinator.ledger.messages import RelayRequest
+from secagg.errors import UnavailableError
 from tests.deterministic import faults, injected_bugs
 from tests.deterministic.checker import ViolationError
 from tests.deterministic.federation import Layout
@@ -86,6 +91,28 @@ def test_paused_leader_is_removed_within_15_seconds():
         (leader := world.leader).pause(60)
 
         assert world.run_for(15, lambda: not is_member(world, leader))
+
+
+@pytest.mark.parametrize("delay_seconds", [0.0, 3.0])
+def test_replica_is_removed_only_after_a_relay_has_answered(monkeypatch, delay_seconds):
+    request_receipt = writer.request_receipt
+
+    async def drop_relay_requests(peers, replica, message):
+        if isinstance(message, RelayRequest):
+            await asyncio.sleep(delay_seconds)
+            raise UnavailableError("the request was lost")
+        return await request_receipt(peers, replica, message)
+
+    with open_world(0, IDLE_LAYOUT) as world:
+        wait_until_idle(world)
+        node = list_followers(world)[0]
+        with monkeypatch.context() as patch:
+            patch.setattr(writer, "request_receipt", drop_relay_requests)
+            faults.isolate(world, node, FOREVER_SECONDS)
+
+            assert not world.run_for(2 * MAX_ABSENT_SECONDS, lambda: not is_member(world, node))
+
+        assert world.run_for(6, lambda: not is_member(world, node))
 
 
 def test_members_never_become_a_minority():

@@ -26,6 +26,11 @@ class ReplicaProgress:
     """The time since its last acknowledgement. An idle leader asks for one each second."""
     has_failed: bool = False
     """Whether the last request to it failed, both directly and through another replica."""
+    is_lag_confirmed: bool = False
+    """Whether the last answer about it, its own or a relay's, was no acknowledgement.
+
+    Silence alone is no reason for a removal, because the leader's own network may be failing.
+    """
     missed_version_offset: int | None = None
     """The oldest entry with a version that was released without its acknowledgement."""
     missed_version_seconds: float = 0.0
@@ -110,7 +115,7 @@ def complete_member_change(
 
 
 def _is_absent(progress: ReplicaProgress, is_publishing: bool) -> bool:
-    return (
+    return progress.is_lag_confirmed and (
         progress.silent_seconds >= MAX_ABSENT_SECONDS
         or progress.has_missed_version
         or (is_publishing and not progress.is_responsive)

@@ -38,6 +38,8 @@ class TailReceipt(Document, frozen=True, kw_only=True):
     """The newest entry that the replica has received in its generation."""
     stored_id: EntryId | None
     """The newest entry that it has fsynced, with its chain. This is the acknowledgement."""
+    is_unreachable: bool = False
+    """A relay's answer that it got no receipt in time. Both IDs are then None."""
 
 
 async def request_receipt(

@@ -1,6 +1,7 @@
 """The core's HTTP handlers that receive and send ledger entries."""
 
 import asyncio
+import contextlib
 
 from aiohttp import web
 
@@ -14,7 +15,7 @@ from secagg.coordinator.ledger.messages import (
     request_receipt,
 )
 from secagg.coordinator.ledger.replica import LedgerReplica
-from secagg.errors import UnavailableError
+from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.operations import MAX_COMMAND_BYTES
 from secagg.protocol.wire import decode
 from secagg.storage.ledger.entry import EntryId, decode_entry, parse_entry_id
@@ -24,6 +25,8 @@ _MAX_PAGE_BYTES = 2 * 2**20
 _MAX_PAGE_SIZE = 1000
 _RECEIPT_WAIT_SECONDS = 1.0
 """A slower write gets a receipt without an acknowledgement, and the leader asks again."""
+_RELAY_TIMEOUT_SECONDS = 1.4
+"""With the leader's delay before a relay, the answer arrives within `MAX_LAG_SECONDS`."""
 
 
 async def accept_offer(ledger: LedgerReplica, offer: TailOffer) -> TailReceipt:
@@ -54,7 +57,11 @@ async def _relay_offer(ledger: LedgerReplica, request: RelayRequest) -> TailRece
     if target is None or tail is None:
         raise UnavailableError(f"cannot relay the entry {request.tail_id} to {request.target_name}")
     offer = ledger.create_offer(tail, request.received_id, request.released_id)
-    return await request_receipt(ledger.peers, target, offer)
+    with contextlib.suppress(SecaggError, TimeoutError):
+        async with asyncio.timeout(_RELAY_TIMEOUT_SECONDS):
+            # A late request continues, so that the next one finds its connection open.
+            return await asyncio.shield(request_receipt(ledger.peers, target, offer))
+    return TailReceipt(newest_id=None, stored_id=None, is_unreachable=True)
 
 
 def _parse_entry_parameter(request: web.Request, name: str) -> EntryId | None:

@@ -218,6 +218,9 @@ class LedgerWriter:
             includes_tail = routes.received_id != entry.id
             try:
                 receipt = await send_offer(replica, entry, released_id)
+                if receipt.is_unreachable:
+                    progress.is_lag_confirmed = routes.needs_relay  # A direct receipt is newer.
+                    raise UnavailableError(f"the relay does not reach {replica.name} either")
             except SecaggError as error:
                 logger.debug("cannot send the ledger's tail: %s", error)
                 self._record_failure(replica.name, is_relayed)
@@ -225,6 +228,8 @@ class LedgerWriter:
                 continue
             progress.has_failed = routes.has_relay_failed = False
             routes.received_id = received_id = receipt.newest_id
+            if not self._is_own_successor(received_id, entry):
+                progress.is_lag_confirmed = receipt.stored_id != entry.id
             if receipt.stored_id == entry.id:
                 progress.record_acknowledgement(max(entry.offset, progress.stored_offset))
                 self._changed.notify()
@@ -251,9 +256,9 @@ class LedgerWriter:
         else:
             routes.has_direct_failed = routes.needs_relay = True
             self._changed.notify()
-        if routes.has_direct_failed and (
-            routes.has_relay_failed or name == self._peers.config.name
-        ):
+        if is_leader := name == self._peers.config.name:
+            self._progress[name].is_lag_confirmed = True
+        if routes.has_direct_failed and (routes.has_relay_failed or is_leader):
             self._progress[name].has_failed = True
             self._progress[name].stored_offset = -1
             routes.received_id = None
