@@ -22,7 +22,7 @@ from secagg.administration.monitoring.durations import AttemptDuration, list_dur
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.failover import request_all
 from secagg.administration.settings import POLICY_KEYS
-from secagg.cluster.status import read_supervisor_status
+from secagg.cluster.status import SupervisorState, read_supervisor_status
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError, ProtocolError, SecaggError, UnavailableError
 from secagg.identity.certificates import get_expiry, load_certificate
@@ -233,6 +233,7 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
     except UnavailableError as error:
         report.error = str(error)
     await _probe_replicas(report, client, endpoints)
+    report.problems += _list_supervisor_problems(report)  # A local status file may be outdated.
     _add_local_nodes(report, federation, load_revocations(client.directory))
     own_problems = list_certificate_problems(
         client.directory.config.name, report.certificate_expiry
@@ -280,6 +281,29 @@ def _list_operator_problems(authority: AuthorityState | None, own_name: str) -> 
         for problem in list_certificate_problems(
             name, x509.load_pem_x509_certificate(pem).not_valid_after_utc
         )
+    ]
+
+
+def _list_supervisor_problems(report: StatusReport) -> list[Problem]:
+    """A core follows the leader and stores entries even while its etcd member does not run."""
+    down_names = {
+        name
+        for problem in report.problems
+        if problem.code in (ProblemCode.NODE_DOWN, ProblemCode.NODE_DEGRADED)
+        for name in problem.nodes
+    }
+    return [
+        Problem(
+            ProblemCode.NODE_DOWN,
+            f"{node.name} cannot stand in for another replica; its supervisor is {node.supervisor}",
+            "keep the other replicas running; if this lasts, read its log",
+            nodes=(node.name,),
+        )
+        for node in report.nodes
+        if report.leader
+        and node.supervisor
+        and not node.supervisor.startswith(SupervisorState.SERVING)
+        and node.name not in down_names
     ]
 
 
