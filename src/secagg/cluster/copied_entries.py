@@ -7,6 +7,7 @@ other history. The command therefore lists the entries before it copies them.
 from collections.abc import Iterable
 from pathlib import Path
 
+from secagg.cluster.corrupt_directories import is_accessible
 from secagg.configuration import NodeDirectory
 from secagg.storage.files import CorruptFileError, read_state_file, sync_directory, write_state_file
 from secagg.storage.ledger.chain import select_head, trace_chain
@@ -33,9 +34,11 @@ def undo_uncommitted_copy(node: NodeDirectory) -> None:
 
     That head is the recovery entry if the command wrote it. The caller must lock `node`.
     """
+    if not is_accessible(_get_list_path(node)):
+        return
     try:
         names = read_state_file(_get_list_path(node)).decode().split()
-    except (FileNotFoundError, CorruptFileError):
+    except CorruptFileError:
         return
     copied_ids = set(filter(None, map(parse_entry_id, names)))
     ledger = open_node_ledger(node)

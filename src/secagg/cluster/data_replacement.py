@@ -15,6 +15,7 @@ import msgspec
 import psutil
 
 from secagg.cluster.copied_entries import undo_uncommitted_copy
+from secagg.cluster.corrupt_directories import is_accessible
 from secagg.cluster.status import get_service_user_id
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
@@ -89,7 +90,7 @@ def finish_replacement(node: NodeDirectory) -> None:
     directory = node.data_directory
     committed = NodeDirectory(directory / _COMMITTED_NAME)
     shutil.rmtree(directory / _PARTIAL_NAME, ignore_errors=True)
-    if not committed.path.exists():
+    if not is_accessible(committed.path):
         return
     sync_directory(directory)
     plan = msgspec.json.decode(read_state_file(committed.path / _PLAN_NAME), type=_Plan)

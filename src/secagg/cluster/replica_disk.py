@@ -1,7 +1,6 @@
 """A supervisor's view of its replica's disk. Every method blocks, and may run in any thread."""
 
 import contextlib
-import errno
 import logging
 import secrets
 import threading
@@ -9,6 +8,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
+from secagg.cluster.corrupt_directories import CORRUPTION_ERRORS, rename_if_corrupt
 from secagg.cluster.disk_evidence import DiskEvidence
 from secagg.cluster.rebuild_rules import (
     RANDOM_ID_BYTES,
@@ -155,10 +155,8 @@ class ReplicaDisk:
             try:
                 self.ledger.list_ids()
             except OSError as error:
-                if error.errno in MEDIUM_ERRORS - {errno.EIO}:  # EIO may be transient.
-                    path = self.ledger.path.with_name(f"corrupt-ledger-{secrets.token_hex(4)}")
-                    self.ledger.path.rename(path)
-                    logger.warning("moved the ledger to %s: %s", path, error.strerror)
+                if error.errno in CORRUPTION_ERRORS:
+                    rename_if_corrupt(self.ledger.path, is_recursive=True)
 
     def discard_foreign_entries(self, start: EntryHeader) -> None:
         """Move aside what follows a recovery of which the generation of `start` does not know."""

@@ -13,6 +13,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NoReturn
 
+from secagg.cluster.corrupt_directories import rename_if_corrupt
 from secagg.cluster.disk_evidence import DiskEvidence
 from secagg.cluster.election import ElectingGateway
 from secagg.cluster.etcd_process import (
@@ -178,6 +179,8 @@ class ReplicaRuntime:
 
     async def _run_etcd(self, launch: Launch) -> Restart:
         await self._delete_etcd_directory()
+        rename_if_corrupt(self._path)
+        rename_if_corrupt(self._etcd_directory, is_recursive=True)
         self._etcd_directory.mkdir(mode=0o700, parents=True)  # It fails if any file has remained.
         with contextlib.suppress(OSError):  # The files of a full disk still count as a copy.
             await run_in_thread_to_completion(self._evidence.adopt_files)

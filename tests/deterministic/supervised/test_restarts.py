@@ -2,12 +2,24 @@
 
 import asyncio
 import contextlib
+import errno
+import functools
+import io
+import os
+from pathlib import Path
 
 import pytest
 
+from secagg.administration.monitoring.report import collect_report
 from secagg.administration.queries.client import ClusterClient
+from secagg.cluster.data_replacement import finish_replacement
+from secagg.cluster.migration.startup import migrate_replica
+from secagg.cluster.replica_disk import ReplicaDisk
+from secagg.cluster.single_replica import find_ledger_damage
+from secagg.cluster.status import StatusWriter
 from secagg.errors import UnavailableError
 from tests.deterministic import faults
+from tests.deterministic.federation import Layout, write_federation
 from tests.deterministic.supervised import faults as node_faults
 from tests.deterministic.supervised import procedures
 from tests.deterministic.supervised.test_staged_faults import confirm_command, open_idle_world
@@ -79,6 +91,85 @@ def test_replica_serves_reads_beside_an_etcd_that_cannot_start():
         assert count_failed_reads(world, 20) == 0
         assert reader.loops["core"] is core
         procedures.wait_until_healed(world, [reader, failing], timeout_seconds=45)
+
+
+def test_status_warns_as_soon_as_a_replica_without_etcd_has_its_vote():
+    reports = []
+
+    async def read_report():
+        async with ClusterClient(world.federation.path) as client:
+            reports.append(await collect_report(client, world.federation.path))
+
+    with open_idle_world() as (world, (*_, node)):
+        remove_replica(world, node)
+        world.etcd.broken_hosts.add(node)
+        node.boot()
+        assert world.run_for(30, lambda: node.name in world.ledger.tail.voters)
+        world.run_for(1.0)
+
+        world.reader.start_program("status", read_report)
+
+        assert world.run_for(10, lambda: reports)
+        assert reports[0].verdict != "healthy"
+        assert any(
+            problem.nodes == (node.name,) and "its supervisor is" in problem.cause
+            for problem in reports[0].problems
+        )
+
+
+def fail_lookups(patch, directory):
+    """Fail each listing of `directory` and each path through it, until it has been renamed."""
+    rename = os.rename
+    directories = {directory}
+
+    def call_function(name, function, path, *arguments, **options):
+        if isinstance(path, str | Path):
+            is_listing = name in ("listdir", "scandir", "open") and Path(path) in directories
+            if is_listing or directories.intersection(Path(path).parents):
+                raise OSError(errno.EBADMSG, os.strerror(errno.EBADMSG))
+        return function(path, *arguments, **options)
+
+    def rename_directory(source, target):
+        call_function("rename", rename, source, target)
+        directories.discard(Path(source))
+
+    names = ("listdir", "scandir", "stat", "lstat", "open", "unlink", "mkdir", "replace")
+    for module, name in (*((os, name) for name in names), (io, "open")):
+        patch.setattr(module, name, functools.partial(call_function, name, getattr(module, name)))
+    patch.setattr(os, "rename", rename_directory)
+
+
+@pytest.mark.parametrize("name", ["consensus", "consensus/etcd.temporary"])
+def test_cold_start_replaces_a_corrupt_directory_of_etcd(monkeypatch, name):
+    with open_idle_world() as (world, nodes), monkeypatch.context() as patch:
+        for node in nodes:
+            faults.crash(world, node, 0.5)
+
+        fail_lookups(patch, nodes[-1].directory.data_directory / name)
+
+        world.run_for(2.0)
+        procedures.wait_until_healed(world, timeout_seconds=30)
+        confirm_command(world)
+
+
+def test_start_tolerates_a_corrupt_data_directory(tmp_path, monkeypatch):
+    node = write_federation(Layout(), tmp_path)[0].node_directories[0]
+    status = StatusWriter(node)
+    fail_lookups(monkeypatch, node.data_directory)
+
+    finish_replacement(node)
+    asyncio.run(migrate_replica(node, status))
+
+    assert not ReplicaDisk(node).create_summary().is_readable
+
+
+@pytest.mark.xfail(strict=True, reason="HANG-131: both copies are inside `ledger`")
+def test_single_replica_survives_a_corrupt_ledger_directory(tmp_path, monkeypatch):
+    node = write_federation(Layout(replica_count=1), tmp_path)[0].node_directories[0]
+
+    fail_lookups(monkeypatch, node.ledger_directory)
+
+    assert find_ledger_damage(node) is None
 
 
 def fail_members_before_a_return(world, nodes):

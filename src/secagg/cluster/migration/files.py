@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from secagg.cluster.corrupt_directories import is_accessible
 from secagg.configuration import NodeDirectory
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import create_directory, sync_directory
@@ -49,7 +50,7 @@ def _get_committed_directory(node: NodeDirectory) -> Path:
 def has_released_store(node: NodeDirectory) -> bool:
     """Whether the directory needs a migration, or the rest of an interrupted one."""
     paths = (get_sqlite_path(node), get_etcd_directory(node), get_guard_path(node))
-    return any(path.exists() for path in (*paths, _get_committed_directory(node)))
+    return any(map(is_accessible, (*paths, _get_committed_directory(node))))
 
 
 def has_only_initial_blobs(node: NodeDirectory) -> bool:
@@ -94,7 +95,7 @@ def finish_migration(node: NodeDirectory) -> None:
     The previous release may have run since, so a store that is in place is never moved here.
     """
     committed_directory = _get_committed_directory(node)
-    if not committed_directory.exists():
+    if not is_accessible(committed_directory):
         return
     store_path = next(filter(Path.exists, (get_sqlite_path(node), get_etcd_directory(node))), None)
     if store_path is None:

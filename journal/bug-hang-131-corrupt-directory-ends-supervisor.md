@@ -1,0 +1,20 @@
+# HANG-131: a corrupt `data/` or `data/consensus` blocked a cold start
+
+**Found by.** An independent test of the fix of HANG-105.
+
+**How it showed.** After one flipped bit in either ext4 directory, the supervisor exited with "Bad message", and the other two waited for the absent member.
+With a corrupt `etcd.temporary`, that replica's etcd never started again.
+
+**Cause.** The checks for an earlier release's store and for an interrupted `recover` raised `EBADMSG` before the supervisor answered its peers.
+
+**Fix.** Those checks take a path in a corrupt directory as absent. At worst the disk then counts as empty or older, which a rebuild tolerates on a minority.
+Each start of etcd renames a corrupt directory of its own. A corrupt `data/` cannot be replaced, so that disk counts as lost.
+
+**Cost.** The renamed directory keeps its space, about 128 MB of etcd's log, until the file system is repaired.
+
+**Open.** A single replica does not serve if the block of `data/ledger` that names `copies` is corrupt. No data is lost, and `e2fsck` repairs the directory.
+No fix was built: both copies are reached through that block, so the second would have to move out of `ledger/`. That changes the layout that backups, the migration
+and operators move as one directory.
+
+**Tests.** `test_cold_start_replaces_a_corrupt_directory_of_etcd`, `test_start_tolerates_a_corrupt_data_directory`, and the expected failure
+`test_single_replica_survives_a_corrupt_ledger_directory`.
