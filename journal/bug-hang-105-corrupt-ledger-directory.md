@@ -10,6 +10,8 @@
 A rename of the directory was rejected for this case: ext4 may read its first block for that, and a single replica has no other way on.
 If no directory lists any entry, the disk counts as lost, and a join tries to rename it.
 
+A review found that this also hid an `EIO` from the undo of an interrupted `recover`, which now keeps its record and fails.
+
 **Cost.** One failing call for each write, until the file system is repaired.
 
 **Tests.** `test_corrupt_directory_loses_no_entry_and_no_copy`, `test_corrupt_ledger_counts_as_lost_and_is_moved_aside`.

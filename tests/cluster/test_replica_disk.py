@@ -8,9 +8,10 @@ import time
 
 import pytest
 
+from secagg.cluster.copied_entries import record_copied_entries, undo_uncommitted_copy
 from secagg.cluster.disk_evidence import DiskEvidence
 from secagg.cluster.replica_disk import ReplicaDisk
-from secagg.storage.files import read_birth_time_ns
+from secagg.storage.files import read_birth_time_ns, sync_directory
 from secagg.storage.ledger.directory import open_node_ledger
 from tests.deterministic.federation import Layout, write_federation
 from tests.support.corruption import corrupt_directory
@@ -115,3 +116,27 @@ def test_corrupt_ledger_counts_as_lost_and_is_moved_aside(node, monkeypatch, err
     assert not disk.create_summary().is_readable
     disk.discard_corrupt_ledger()
     assert not node.ledger_directory.exists()
+
+
+@pytest.mark.parametrize("failing_call", ["unlink", "fsync"])
+def test_undo_of_a_copy_keeps_its_record_after_an_io_error(node, monkeypatch, failing_call):
+    ledger = open_node_ledger(node)
+    record_copied_entries(node, ledger.list_ids())
+    target, function = {
+        "unlink": ("pathlib.Path.unlink", os.unlink),
+        "fsync": ("secagg.storage.files.sync_directory", sync_directory),
+    }[failing_call]
+
+    def fail_in_copies(path, **options):
+        if ledger.path / "copies" in (path, path.parent):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        function(path)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(target, fail_in_copies)
+        with pytest.raises(OSError, match="Errno 5"):
+            undo_uncommitted_copy(node)
+
+    assert (node.data_directory / "copied-entries").exists()
+    undo_uncommitted_copy(node)
+    assert ledger.list_ids() == []

@@ -4,6 +4,7 @@ A copied entry can outrank the replica's own head, so a start would continue fro
 other history. The command therefore lists the entries before it copies them.
 """
 
+import errno
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -46,5 +47,8 @@ def undo_uncommitted_copy(node: NodeDirectory) -> None:
     if head := select_head(item for key, item in headers.items() if key not in copied_ids):
         copied_ids -= {item.id for item in trace_chain(head, headers).headers}
     ledger.move_to_forks(sorted(copied_ids, reverse=True))
+    if remaining_ids := copied_ids.intersection(ledger.list_ids()):
+        message = f"cannot delete the entry {max(remaining_ids)}"
+        raise OSError(errno.EIO, message, str(ledger.path))
     ledger.sync_directories()
     delete_copy_record(node)

@@ -33,11 +33,11 @@ def _read_file(path: Path, read: Callable[[Path], bytes] = Path.read_bytes) -> b
 
 
 @contextlib.contextmanager
-def _ignore_damage() -> Iterator[None]:
+def _ignore_damage(error_numbers: frozenset[int] = _DAMAGE_ERRORS) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if error.errno not in _DAMAGE_ERRORS:
+        if error.errno not in error_numbers:
             raise
 
 
@@ -153,7 +153,7 @@ class LedgerDirectory:
 
     def sync_directories(self) -> None:
         for path in self._paths:
-            with _ignore_damage():
+            with _ignore_damage(_DAMAGE_ERRORS - {errno.EIO}):  # The changes may not be durable.
                 files.sync_directory(path)
 
     def delete_entries(self, entry_ids: Iterable[EntryId]) -> None:
