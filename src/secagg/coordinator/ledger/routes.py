@@ -57,11 +57,19 @@ async def _relay_offer(ledger: LedgerReplica, request: RelayRequest) -> TailRece
     if target is None or tail is None:
         raise UnavailableError(f"cannot relay the entry {request.tail_id} to {request.target_name}")
     offer = ledger.create_offer(tail, request.received_id, request.released_id)
-    with contextlib.suppress(SecaggError, TimeoutError):
+    no_receipt = TailReceipt(newest_id=None, stored_id=None, is_unreachable=True)
+
+    async def send_offer() -> TailReceipt:
+        """Nothing retrieves the exception of a request that outlasts the handler."""
+        with contextlib.suppress(SecaggError):
+            return await request_receipt(ledger.peers, target, offer)
+        return no_receipt
+
+    with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_RELAY_TIMEOUT_SECONDS):
             # A late request continues, so that the next one finds its connection open.
-            return await asyncio.shield(request_receipt(ledger.peers, target, offer))
-    return TailReceipt(newest_id=None, stored_id=None, is_unreachable=True)
+            return await asyncio.shield(send_offer())
+    return no_receipt
 
 
 def _parse_entry_parameter(request: web.Request, name: str) -> EntryId | None:
