@@ -47,9 +47,12 @@ def list_counted_sites(world, job):
     return set().union(*world.checkers[job].survivor_sets)
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("back_to_back", [False, True])
-def test_two_jobs_cut_off_no_slow_site(seed, back_to_back):
+def test_two_jobs_cut_off_no_slow_site(request, seed, back_to_back):
+    if (seed, back_to_back) == (0, True):
+        reason = "PROM-96: a slow site is sampled before it has had time to prefetch the model"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=ViolationError, reason=reason))
     with open_slow_world(seed, back_to_back=back_to_back) as world:
         world.wait_for_more_versions(6, 8 * LAYOUT.round_seconds)
 
