@@ -8,6 +8,6 @@
 
 **Fix.** The compute pool, the unmasking and the admission of transfers count the cores that the quota allows. The same run then had no election.
 
-**Open.** The election of 44 s between saturated replicas was not reproduced, and the deterministic kind `severe_overload` was not examined.
+**Open.** The election of 44 s between saturated replicas was not reproduced, so it has no test. The deterministic kind `severe_overload`, which a review had seen fail, passes for seeds 0 to 11.
 
 **Test.** `test_compute_pool_has_one_thread_for_each_usable_core`.
