@@ -1,6 +1,6 @@
 # Scores of discarded models were listed under reused version numbers
 
-- **Found by:** The independent tester, on real processes: `evaluate_every=10`, then `recover --version 25` at version 62, and more training.
+- **Found by:** An independent test, on real processes: `evaluate_every=10`, then `recover --version 25` at version 62, and more training.
 - **Symptom:** `secagg evaluations` and `Client.list_evaluations` had two results for each of the versions 30 to 60, and nothing marked the first
   as that of another model. A script that tags the version with the best score could tag a model that never had it.
 - **Cause:** A recovery keeps the results of tasks. Only the dashboard compared their digests with the chain.
