@@ -11,3 +11,5 @@
   Earlier rounds whose metrics exceed 64 KiB together count as unknown results.
 - **Not covered:** The round that an upgrade from 0.4.0 interrupts. If three updates have changed and only one of these sites' metrics, the sums show that change.
 - **Tests:** `test_repeated_update_keeps_the_metrics_of_its_first_report` in `tests/deterministic/test_retries.py`, and `tests/site/test_repeated_results.py`.
+- **A regression,** found by an independent test: the stored metrics also replaced corrected ones in a retry before which no vector had opened, so a version had the loss 750.5 instead of 2.
+  They now apply only where a changed update would be refused (`test_repeated_update_has_its_new_metrics_if_no_vector_was_opened`).

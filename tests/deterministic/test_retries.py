@@ -424,3 +424,23 @@ def test_repeated_update_keeps_the_metrics_of_its_first_report(monkeypatch):
 
         assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
         assert world.checker.state.head_manifest.metrics["loss"] == pytest.approx(1.0)
+
+
+def test_repeated_update_has_its_new_metrics_if_no_vector_was_opened():
+    async def add_loss(result):
+        return dataclasses.replace(result, metrics={"loss": loss})
+
+    with open_world(0, Layout(back_to_back=False)) as world:
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
+        loss, world.workload.bugs_by_site = 1000.0, dict.fromkeys(range(4), add_loss)
+        assert world.run_for(100, lambda: world.phase == "size_confirm")
+        for site in world.sites:
+            site.crash()
+        assert world.run_for(100, lambda: list_abort_reasons(world))
+        loss = 2.0
+        for site in world.sites:
+            site.boot()
+
+        world.wait_for_version(1, 200)
+
+        assert world.checker.state.head_manifest.metrics["loss"] == pytest.approx(2.0)

@@ -186,7 +186,8 @@ class Contribution:
         record = base_records.get_record(site.guard.state.base_records, self._base)
         # An opened vector may hold the result. Only the members that revealed it have a record.
         # Under privacy, the time of a second training would show that the first changed nothing.
-        if not (request.requires_same_result or record.sums or policy.is_private):
+        may_be_opened = request.requires_same_result or bool(record.sums)
+        if not (may_be_opened or policy.is_private):
             self._training = site.updates.retrain_if_unchanged() or self._training
         await site.link.wait_for_upload_rate()
         if isinstance(result := await asyncio.shield(self._training), WithdrawalReason):
@@ -218,7 +219,11 @@ class Contribution:
         if policy.is_private and record.update_fingerprint:
             # An exact sum under an earlier policy may hold the stored result.
             fingerprint, metrics = record.update_fingerprint, record.metrics
-        elif record.has_fingerprint(fingerprint) and record.metrics not in (None, metrics):
+        elif (
+            may_be_opened
+            and record.has_fingerprint(fingerprint)
+            and record.metrics not in (None, metrics)
+        ):
             metrics = record.metrics or {}
             update = base_records.RepeatedUpdate(update, metrics)
         report = await run_in_executor(
