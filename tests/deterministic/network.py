@@ -34,12 +34,15 @@ class Link:
 
     def __init__(self, bytes_per_second):
         self.bytes_per_second, self.byte_count, self._free_at = bytes_per_second, 0, 0.0
+        self.burst_bytes = 0
+        """What an idle link passes at once, like a token bucket."""
 
     def reserve(self, now, size):
         """Return the time at which `size` more bytes have passed."""
         self.byte_count += size
-        self._free_at = max(now, self._free_at) + size / self.bytes_per_second
-        return self._free_at
+        earliest_start = now - self.burst_bytes / self.bytes_per_second
+        self._free_at = max(earliest_start, self._free_at) + size / self.bytes_per_second
+        return max(now, self._free_at)
 
 
 class Network:

@@ -70,6 +70,30 @@ def test_first_round_defers_its_uploads_and_later_rounds_end_with_the_long_train
     assert all(get_duration(record) < LONG_SECONDS + 2 for record in world.checker.attempts[2:])
 
 
+@pytest.mark.parametrize(
+    ("burst_bytes", "training_seconds"),
+    [
+        (6_000, 38),
+        (10_000, 38),
+        (16_000, LONG_SECONDS),
+        pytest.param(
+            16_000,
+            38,
+            marks=pytest.mark.xfail(
+                strict=True, reason="PROM-118: the burst is a quarter of the largest probe"
+            ),
+        ),
+    ],
+)
+def test_slow_site_whose_uplink_allows_a_burst_is_counted(burst_bytes, training_seconds):
+    """The burst is a large part of the smallest probe, which then overstates the rate."""
+    with open_mixed_world({LONG_TRAINER: training_seconds}) as world:
+        world.sites[SLOW_SITE].uplink.burst_bytes = burst_bytes
+        world.wait_for_version(4, 400)
+
+    assert world.checker.survivor_sets == [set(range(5))] * 4
+
+
 @pytest.mark.parametrize("rate_factor", [1.0, 0.85])
 def test_site_that_no_plan_can_count_does_not_prevent_an_early_plan(rate_factor):
     late_site = 1

@@ -372,7 +372,8 @@ class Direction:
 
     async def _send_probes(self, transfer_size: int, settings: Settings) -> None:
         """A link that looks slow is probed again at intervals, until a transfer measures it."""
-        probes = iterate_probes(self._time_probe, *get_probe_sizes(transfer_size))
+        sizes = get_probe_sizes(transfer_size, is_upload=self._is_buffered)
+        probes = iterate_probes(self._time_probe, *sizes)
         # Inconclusive probes must not undo what a transfer has proven.
         known_max_rate = self.estimator.max_rate
         byte_count = self._state.byte_count
@@ -381,7 +382,7 @@ class Direction:
                 self._state.prober = self
                 if not self.needs_probes or self._state.queue.is_busy:
                     return
-                rate, proven_rate, max_rate = await anext(probes)
+                rate, proven_rate, max_rate, is_preliminary = await anext(probes)
                 if self._state.byte_count != byte_count:
                     max_rate = math.inf
                 # Each direction has half of the time, and the link may become slower.
@@ -394,7 +395,8 @@ class Direction:
                 ):
                     rate = min(rate, _MAX_UPLINK_LATENCY_FACTOR * proven_rate)
                 # The leader acts on the first reported rate, so that one must be reliable.
-                if is_fast or self.rate or 2 * probe_count >= PROBE_COUNT:
+                is_due = self.rate > 0 or 2 * probe_count >= PROBE_COUNT
+                if is_fast or (is_due and not (is_preliminary and self._is_buffered)):
                     self.estimator.add_lower_bound(rate, get_monotonic_time())
                     self.estimator.set_upper_bound(min(max_rate, known_max_rate))
             if self.rate:

@@ -17,6 +17,10 @@ PROBE_COUNT = 6
 _GROWTH_FACTOR = 4
 _MAX_SIZE_FRACTION = 1 / 64
 """Of the transfer that the probes predict."""
+_BURST_PROBE_BYTES = 128 * 1024
+"""A shaper's burst of a few packets can multiply the rate of a smaller probe."""
+_MAX_UPLOAD_SIZE_FRACTION = 1 / 16
+"""Of a small upload, up to `_BURST_PROBE_BYTES`. Its rate decides how long trainers are awaited."""
 _TIMEOUT_SECONDS = 120.0
 _INITIAL_WINDOW_BYTES = 14_600
 """TCP sends this much in its first round trip, and doubles it with each further one."""
@@ -33,6 +37,8 @@ class ProbeResult(NamedTuple):
     """A lower bound, with the latency."""
     max_rate: float
     """An upper bound, without the round trips of TCP's slow start; infinite while unknown."""
+    is_preliminary: bool
+    """Whether a burst may explain the rate, and the next probe is larger."""
 
 
 async def send_upload_probe(
@@ -63,13 +69,14 @@ async def send_download_probe(
     )
 
 
-def get_probe_sizes(transfer_size: int) -> tuple[int, int]:
+def get_probe_sizes(transfer_size: int, *, is_upload: bool = False) -> tuple[int, int]:
     """Return the sizes of the first and of the largest probe."""
     max_size = int(transfer_size * _MAX_SIZE_FRACTION)
-    return (
-        min(max(math.ceil(max_size / _GROWTH_FACTOR), MIN_PROBE_BYTES), MAX_PROBE_BYTES),
-        min(max(max_size, MIN_PROBE_BYTES), MAX_PROBE_BYTES),
-    )
+    first_size = min(max(math.ceil(max_size / _GROWTH_FACTOR), MIN_PROBE_BYTES), MAX_PROBE_BYTES)
+    if is_upload:
+        upload_max_size = min(int(transfer_size * _MAX_UPLOAD_SIZE_FRACTION), _BURST_PROBE_BYTES)
+        max_size = max(max_size, upload_max_size)
+    return first_size, min(max(max_size, MIN_PROBE_BYTES), MAX_PROBE_BYTES)
 
 
 async def measure_seconds(operation: Awaitable[object]) -> float:
@@ -96,15 +103,17 @@ async def iterate_probes(
         evidence_seconds = sample_count * (link_seconds - _RETRANSMISSION_SECONDS)
         # A stall may explain the only probe of a size.
         is_conclusive = sample_count > 1 and evidence_seconds >= _MIN_EVIDENCE_SECONDS
+        # The first latency may include a handshake.
+        is_too_short = seconds < SAMPLE_SECONDS or (index > 0 and link_seconds < seconds / 4)
+        is_enlarged = is_too_short and size < max_size and index < PROBE_COUNT // 2
         yield ProbeResult(
             # Load or a handshake may overstate the latency.
             rate=size / max(seconds - min(latencies), seconds / 4),
             proven_rate=size / seconds,
             max_rate=size / link_seconds if is_conclusive else math.inf,
+            is_preliminary=is_enlarged and size < _BURST_PROBE_BYTES,
         )
-        # The first latency may include a handshake.
-        is_too_short = seconds < SAMPLE_SECONDS or (index > 0 and link_seconds < seconds / 4)
-        if is_too_short and size < max_size and index < PROBE_COUNT // 2:
+        if is_enlarged:
             # On a slow link, the full factor would make each further probe take several seconds.
             size = min((2 if 2 * seconds > SAMPLE_SECONDS else _GROWTH_FACTOR) * size, max_size)
             seconds, sample_count = math.inf, 0
