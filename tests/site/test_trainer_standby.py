@@ -4,6 +4,8 @@ import asyncio
 import json
 import os
 import shutil
+import subprocess
+import sys
 from types import SimpleNamespace
 
 import psutil
@@ -19,6 +21,23 @@ from tests.integration.deployment import REPOSITORY_PATH
 from tests.integration.test_trainer_restarts import TRAINER_MODULE, list_events
 from tests.site.test_trainer_channel import BASE
 from tests.support.polling import wait_until
+
+START_WITHOUT_PERMISSION_SCRIPT = """
+import asyncio, os, pathlib, sys
+from types import SimpleNamespace
+
+from secagg.site.processes.trainer_child import TrainerChild
+from secagg.site.processes.trainer_options import TrainerCommand
+
+async def start_trainer(path):
+    config = SimpleNamespace(name="site-1")
+    directory = SimpleNamespace(path=path, get_job_directory=lambda _: path, config=config)
+    async with TrainerChild(directory, TrainerCommand("deployed:train")).start():
+        pass
+
+os.chmod(".", 0)
+asyncio.run(start_trainer(pathlib.Path(sys.argv[1])))
+"""
 
 
 @pytest.mark.parametrize(
@@ -98,3 +117,25 @@ def test_new_process_follows_a_redeployed_working_directory(deployment, tmp_path
             assert (current_path / "imported").exists()
 
     asyncio.run(script())
+
+
+def test_process_starts_without_search_permission_on_the_working_directory(tmp_path):
+    """It runs in a subprocess, because root has that permission until it drops its capabilities."""
+    prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
+    if prefix and (not shutil.which("setpriv") or subprocess.run([*prefix, "true"]).returncode):
+        pytest.skip("setpriv cannot drop root's capabilities")
+    (tmp_path / "deployed.py").write_text("def train(model, context): pass\n")
+    (working_directory := tmp_path / "home").mkdir()
+    environment = os.environ | {
+        "PYTHONPATH": os.pathsep.join([str(tmp_path), *map(os.path.abspath, sys.path)])
+    }
+    command = [*prefix, sys.executable, "-c", START_WITHOUT_PERMISSION_SCRIPT, tmp_path]
+
+    try:
+        result = subprocess.run(
+            command, cwd=working_directory, env=environment, capture_output=True, timeout=120
+        )
+    finally:
+        working_directory.chmod(0o700)
+
+    assert result.returncode == 0, result.stderr.decode()

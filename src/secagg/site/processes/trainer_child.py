@@ -333,6 +333,8 @@ class TrainerChild:
         if not os.path.isdir(working_directory):
             with contextlib.suppress(FileNotFoundError):
                 working_directory = os.getcwd()  # It was renamed.
+        # A process can inherit a directory without search permission, but cannot change to it.
+        is_searchable = os.path.isdir(os.path.join(working_directory, os.curdir))
         options = TrainerOptions(
             reference=self._command.reference,
             role=self._role,
@@ -350,7 +352,7 @@ class TrainerChild:
                 *get_python_command("secagg.site.processes.trainer_main"),
                 *self._command.arguments,
                 env=environment | {OPTIONS_VARIABLE: msgspec.json.encode(options).decode()},
-                cwd=working_directory if os.path.isdir(working_directory) else None,
+                cwd=working_directory if is_searchable else None,
                 stdout=self._command.stdout,
                 pass_fds=[child_socket.fileno(), self._lifetime_descriptor],
                 start_new_session=True,
