@@ -90,8 +90,13 @@ class StateStore:
             if (legacy_path := self._directory / _LEGACY_FAILURE_MARKER_NAME).exists():
                 self._has_succeeded = False
                 legacy_path.unlink()
-            marker = read_marker(self._directory)
             if paths := {path.name: path for path in self._directory.glob(f"{_PENDING_PREFIX}*")}:
+                try:
+                    marker = read_marker(self._directory)
+                except OSError:
+                    if any(map(list_state_files, paths.values())):
+                        raise  # The marker may approve these files, so they are not discarded.
+                    marker = None
                 path = paths.get(marker.directory_name) if marker else None
                 if not (marker and path and self._complete_commit(path, marker)):
                     self._has_succeeded = False

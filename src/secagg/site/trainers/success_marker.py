@@ -41,16 +41,19 @@ def _create_receipt(marker: SuccessMarker, digest: bytes) -> bytes:
 
 
 def read_marker(generations_directory: Path) -> SuccessMarker | None:
+    path = generations_directory / _MARKER_NAME
     try:
-        data = (generations_directory / _MARKER_NAME).read_bytes()
+        data = path.read_bytes() if path.stat().st_size else b""
         return msgspec.json.decode(data, type=SuccessMarker)
     except (FileNotFoundError, ValueError, msgspec.DecodeError):
         return None
 
 
 def write_marker(generations_directory: Path, marker: SuccessMarker) -> None:
-    if read_marker(generations_directory) != marker:
-        write_durably(generations_directory / _MARKER_NAME, msgspec.json.encode(marker))
+    with contextlib.suppress(OSError):  # An unreadable marker is replaced.
+        if read_marker(generations_directory) == marker:
+            return
+    write_durably(generations_directory / _MARKER_NAME, msgspec.json.encode(marker))
 
 
 def clear_marker(generations_directory: Path) -> None:
