@@ -7,5 +7,5 @@
 - **Fix:** Such a call's state is [provisional](provisional-state.md), and is compared with the next base. An outdated
   upload no longer fails more than one call.
 - **Test:** `tests/site/test_call_outcomes.py`: `test_first_call_without_a_verdict_is_compared_with_the_next_base`,
-  `test_repeated_size_is_left_to_an_attempt`, `test_outlier_reverts_only_a_provisional_state`.
+  `test_repeated_size_is_left_to_an_attempt`.
 - **Cost:** Tasks read a provisional state until the next call. Two small durable writes for a site's first upload.

@@ -10,4 +10,4 @@
 - **Test:** `tests/site/test_call_outcomes.py`: `test_call_without_a_verdict_is_compared_with_the_last_upload`;
   `tests/site/test_reports.py`: `test_unencodable_update_fails_its_call_and_is_trained_again`.
 - **Cost:** A healthy call that is not counted, and is over 2,500 times as large as the site's last upload, loses its
-  state.
+  state. One case is open; see [LOSS-113](bug-loss-113-outliers-revert-healthy-states.md).

@@ -68,7 +68,6 @@ class OpenCall:
         self._is_released = False
         self._is_presumed_outlier = False
         self.has_succeeded = False
-        self.is_rejected = False
 
     @property
     def has_returned(self) -> bool:
@@ -92,13 +91,13 @@ class OpenCall:
             self._history.record_upload(sizes)
 
         self.has_succeeded = True
-        self._is_presumed_outlier = self.is_rejected = False
+        self._is_presumed_outlier = False
         await asyncio.shield(self._queue.submit_operation(commit_call))
 
     def reject_call(self, *, is_retained: bool) -> None:
         if not self._is_released:
             self._record_outcome(has_succeeded=False)
-            self._is_presumed_outlier, self.is_rejected = False, True
+            self._is_presumed_outlier = False
             if not is_retained:
                 self._report_failure()
 
@@ -154,24 +153,23 @@ class CallOutcomes:
                 self._failure_count = 0
         await self._queue.wait_until_idle()
         if self._provisional_states:
-            operation = functools.partial(self._judge_provisional_state, next_base, call)
+            operation = functools.partial(self._judge_provisional_state, next_base)
             task = self._queue.submit_operation(operation)
             if call is not None and call.has_succeeded:  # Its process is still running.
                 task.add_done_callback(self._count_reverted_call)
             await asyncio.wait([task])
 
-    def _judge_provisional_state(self, next_base: Model, last_call: OpenCall | None) -> bool:
+    def _judge_provisional_state(self, next_base: Model) -> bool:
         is_reverted = self._provisional_states.revert_diverged_state(
             self._store.read_state_id(),
             functools.partial(measure_model_norm, next_base),
             self._store.restore_state,
-            has_caused_outlier=last_call is not None and last_call.is_rejected,
         )
         if is_reverted:
             logger.warning(
-                "an earlier call counts as failed: no attempt checked its update, and either that "
-                "was thousands of times as large as the model, or the next one was an outlier; "
-                "its state remains as the newest generation"
+                "an earlier call counts as failed: no attempt checked its update, which was "
+                "thousands of times as large as the model; its state remains as the newest "
+                "generation"
             )
         return is_reverted
 

@@ -1,9 +1,9 @@
 """The saved states of calls that neither an attempt nor an earlier upload could judge.
 
 Such a state is committed, because it may hold what makes the next call punctual. It stays
-provisional until the site uploads. Until then, evidence of a divergence returns the site to the
-state before it: an update that dwarfs the federation's whole model, or a next call that is an
-outlier.
+provisional until the site uploads. Until then, the site returns to the state before it if the
+call's own update dwarfs the federation's whole model. A later outlier is no evidence against it,
+because that call's data may be the cause.
 """
 
 import contextlib
@@ -59,8 +59,6 @@ class ProvisionalStates:
         state_id: str,
         measure_base_norm: Callable[[], float],
         restore_state: Callable[[str], bool],
-        *,
-        has_caused_outlier: bool,
     ) -> bool:
         """Return whether `state_id`, the current state, was replaced by an earlier one."""
         if state_id not in self._record.entries:
@@ -70,7 +68,7 @@ class ProvisionalStates:
         # A model of zeros has no scale yet.
         limit = MAX_GROWTH_FACTOR * max(measure_base_norm(), self._record.reverted_norm)
         while (entry := entries.pop(state_id, None)) is not None:
-            if not (0 < limit < entry.update_norm or (has_caused_outlier and not diverged_entries)):
+            if not 0 < limit < entry.update_norm:
                 break
             diverged_entries.append(entry)
             state_id = entry.previous_state_id
