@@ -12,3 +12,6 @@ Taking the latest record with a kept version would be wrong, because the log kee
 **Cost.** The log does not show when N was the head. So a tag that was set after N to a kept version also returns to that version, and one that was deleted and created again does not return.
 
 **Tests.** `test_discard_after_a_restore_finds_earlier_tags_in_the_log`.
+
+**Caused by the fix,** and found by an independent test: commands that a restore had undone could return the tag to a wrong version. If the log shows several earlier versions, the tag is now deleted,
+because a missing tag is an error and a wrong one is silent (`test_discard_guesses_no_tag_from_commands_that_a_restore_has_undone`).

@@ -8,7 +8,7 @@
 ## A slow site without a prefetch, beside a second job
 
 `test_two_jobs_cut_off_no_slow_site` began to fail for seed 0 with back-to-back rounds, because other changes moved the simulation's random draws.
-Over seeds 0 to 31, 0.4.0 fails for 2 and 26, and this release for 0 and 9. So the fault is old, and the two seeds had avoided it.
+Over seeds 0 to 31, 0.4.0 fails for 2 and 26, and this release for 0 and 9. Seed 26 also cuts off a slow site there, and seed 2 aborts. So such faults are as frequent as before, and the test's two seeds had avoided them.
 
 An attempt opens 18 s after the start, and samples a slow site that holds no model yet. It needs 37 s until its report and 21 s for its upload, of a window of 54 s.
 Awaiting an upload that is under way until the extended deadline was tried, but that adds only 3 s, and the site was still cut off. The opening would have to wait for the prefetch.

@@ -9,4 +9,5 @@
 - **Cost:** `guard.bin` grows by up to about 45 kB. A guard from 0.4.0 lacks these fingerprints, so its site withdraws if a recovery repeats a round from before the upgrade.
 - **A regression:** A small federation then waited for `retry allow` although the operator had passed `--accept-disclosure`; `test_compact_history_is_read_repaired_and_restored` showed it.
   That acceptance now admits sites without a record, until a vector opens. A site whose record shows a change still withdraws, which `accepts_changed_results` would have given up.
+  An independent test then found that a restore on an empty disk ignored the option, and that a second recovery forgot it (`test_accepted_disclosure_of_a_restore_outlasts_a_second_recovery`).
 - **Tests:** `test_fingerprints_outlive_their_head_and_displace_no_sums` in `tests/site/test_guard.py`, and SEC-60's.

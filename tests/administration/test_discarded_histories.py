@@ -288,6 +288,32 @@ def test_discard_after_a_restore_finds_earlier_tags_in_the_log(client, node, tmp
     assert read_stored_state(node).tags == {"moved": Tag(2, client.items[2].digest)}
 
 
+def test_discard_guesses_no_tag_from_commands_that_a_restore_has_undone(client, node, tmp_path):
+    for version in (2, HEAD_VERSION):
+        write_tag_command(client, "moved", version)
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    for version in (1, HEAD_VERSION):
+        write_tag_command(client, "moved", version)
+    run_restore(backup, node)
+
+    run_recover(node, EARLIER_VERSION, accepts_disclosure=True)
+
+    assert read_stored_state(node).tags.get("moved") in (None, Tag(2, client.items[2].digest))
+
+
+@pytest.mark.parametrize("accepts_disclosure", [False, True])
+def test_accepted_disclosure_of_a_restore_outlasts_a_second_recovery(
+    client, node, tmp_path, accepts_disclosure
+):
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    shutil.rmtree(node.ledger_directory)
+
+    run_restore(backup, node, accepts_disclosure=accepts_disclosure)
+    run_recover(node)
+
+    assert read_stored_state(node).retry.accepts_unknown_results is accepts_disclosure
+
+
 def test_restore_names_the_later_commands_of_its_own_disk(client, node, tmp_path):
     write_tag_command(client, "earlier", 1)
     run_backup(client, backup := Backup(tmp_path / "ledger-backup"))

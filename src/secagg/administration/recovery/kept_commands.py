@@ -58,15 +58,20 @@ def _iterate_earlier_versions(
 ) -> Iterator[int]:
     """Yield what the tag named before `version`, newest first.
 
-    The log also has commands that a recovery has undone, so this follows `previous_version`.
+    The log also has commands that a recovery has undone, so this follows `previous_version`. It
+    ends at a version to which the tag has moved from several others.
     """
-    for record in sorted(commands, key=lambda item: item.sequence_number, reverse=True):
+    previous_by_version: dict[object, set[object]] = {}
+    for record in commands:
         values = record.values
-        change = (values.get("job", DEFAULT_JOB), values.get("tag"), values.get("version"))
-        if record.command == ChangeTag.__name__ and change == (job, name, version):
-            if not isinstance(previous_version := values.get("previous_version"), int):
-                return
-            yield (version := previous_version)
+        subject = (record.command, values.get("job", DEFAULT_JOB), values.get("tag"))
+        if subject == (ChangeTag.__name__, job, name):
+            previous = previous_by_version.setdefault(values.get("version"), set())
+            previous |= {values.get("previous_version")} - {values.get("version")}
+    while len(previous := previous_by_version.pop(version, set())) == 1:
+        if not isinstance(previous_version := previous.pop(), int):
+            return
+        yield (version := previous_version)
 
 
 def describe_discarded_bases(

@@ -162,7 +162,14 @@ async def recover_from_disk(
             confirm(Findings(continuation.versions, discards, losses, survey.unreachable_names))
             migration.commit_changes()
             return await _commit_recovery(
-                node, choice, continuation, survey, other_summaries, discards, read_backs
+                node,
+                choice,
+                continuation,
+                survey,
+                other_summaries,
+                discards,
+                read_backs,
+                accepts_disclosure,
             )
 
 
@@ -174,6 +181,7 @@ async def install_chain(
     version: RequestedVersions,
     discards: Sequence[DiscardVersions],
     iterate_entries: Callable[[], Iterable[Entry]],
+    accepts_disclosure: bool,
 ) -> RestoreReport:
     """Continue from the last of `entries`, which hold its chain, even if a disk has later ones.
 
@@ -189,7 +197,9 @@ async def install_chain(
     continuation = await prepare_continuation(node, choice, version, survey, iterate_entries)
     summaries = survey.peer_summaries.values()
     migration.commit_changes()
-    return await _commit_recovery(node, choice, continuation, survey, summaries, discards, {})
+    return await _commit_recovery(
+        node, choice, continuation, survey, summaries, discards, {}, accepts_disclosure
+    )
 
 
 def _create_branch_request(
@@ -245,6 +255,7 @@ def _create_content(
     continuation: Continuation,
     discards: Sequence[DiscardVersions],
     recovery_count: int,
+    accepts_disclosure: bool,
 ) -> Entry:
     """Return the recovery entry without its position. It holds the states of all jobs."""
     nonce, now = secrets.token_bytes(RANDOM_ID_BYTES), time.time()
@@ -255,7 +266,7 @@ def _create_content(
             nonce,
             recovery_count,
             now,
-            accepts_disclosure=any(item.accepts_disclosure for item in discards if item.job == job),
+            accepts_disclosure=accepts_disclosure,
         )
         for job, item in continuation.jobs.items()
     }
@@ -305,11 +316,14 @@ async def _commit_recovery(
     other_summaries: Collection[LedgerSummary],
     discards: Sequence[DiscardVersions],
     read_backs: Mapping[str, ReadBack],
+    accepts_disclosure: bool,
 ) -> RestoreReport:
     ledger, source = open_node_ledger(node), choice.history
     source_summary = LedgerSummary(headers=(source.head.header,))
     plan = plan_recovery(survey.own_summary, [source_summary, *other_summaries])
-    content = _create_content(node, continuation, discards, len(plan.known_ids) + 1)
+    content = _create_content(
+        node, continuation, discards, len(plan.known_ids) + 1, accepts_disclosure
+    )
     content = replace(content, records={**choice.spending_records, **content.records})
     revocations = continuation.jobs[DEFAULT_JOB].state.signed_revocations
     await load_revocations(node).add_entries(revocations)  # For etcd's start.

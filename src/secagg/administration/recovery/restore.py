@@ -181,6 +181,7 @@ async def restore_backup(
             versions,
             discards,
             lambda: _iterate_entries(backup, verified_jobs[DEFAULT_JOB].history.head),
+            accepts_disclosure,
         )
     return replace_fields(report, backup_damage=damage)
 

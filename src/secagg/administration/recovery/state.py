@@ -53,7 +53,9 @@ def create_recovered_state(
         revealed_sets=sums.revealed_sets,
         # The lost history may have opened a vector with the changed results.
         retry=replace(
-            state.retry, accepts_changed_results=False, accepts_unknown_results=accepts_disclosure
+            state.retry,
+            accepts_changed_results=False,
+            accepts_unknown_results=accepts_disclosure or state.retry.accepts_unknown_results,
         ),
         recovery_nonce=recovery_nonce,
         signed_incarnation=b"",
