@@ -288,7 +288,13 @@ def test_discard_after_a_restore_finds_earlier_tags_in_the_log(client, node, tmp
     assert read_stored_state(node).tags == {"moved": Tag(2, client.items[2].digest)}
 
 
-def test_discard_guesses_no_tag_from_commands_that_a_restore_has_undone(client, node, tmp_path):
+@pytest.mark.parametrize(
+    "may_be_deleted",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="LOSS-108: ambiguous"))],
+)
+def test_discard_guesses_no_tag_from_commands_that_a_restore_has_undone(
+    client, node, tmp_path, may_be_deleted
+):
     for version in (2, HEAD_VERSION):
         write_tag_command(client, "moved", version)
     run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
@@ -298,7 +304,8 @@ def test_discard_guesses_no_tag_from_commands_that_a_restore_has_undone(client, 
 
     run_recover(node, EARLIER_VERSION, accepts_disclosure=True)
 
-    assert read_stored_state(node).tags.get("moved") in (None, Tag(2, client.items[2].digest))
+    tag = read_stored_state(node).tags.get("moved")
+    assert tag == Tag(2, client.items[2].digest) or (may_be_deleted and tag is None)
 
 
 @pytest.mark.parametrize("accepts_disclosure", [False, True])
