@@ -32,7 +32,7 @@ class FakeSite:
         self.has_started, self.may_return = asyncio.Event(), asyncio.Event()
         self.may_return.set()
         self.call_starts = []
-        self.base_value = 5
+        self.base_value, self.version = 5, 0
         self.restart()
 
     def restart(self):
@@ -53,7 +53,9 @@ class FakeSite:
         return Packet(Returned(context.config["count"], {}), memoryview(trained.data))
 
     async def train(self, change, count=10):
-        context = dataclasses.replace(self._context, config={"change": change, "count": count})
+        self.version += 1
+        config = {"change": change, "count": count}
+        context = dataclasses.replace(self._context, version=self.version, config=config)
         return (await self.client.produce_update(create_model(self.base_value), context)).verdicts
 
     async def abandon_call(self, change, count):
@@ -179,6 +181,16 @@ async def test_reverted_state_remains_as_a_generation(tmp_path):
     assert await site.get_next_start() == (0, True)
     paths = [item.path for item in site.store.generations.list_generations()]
     assert 1e12 in [float(load_state(TrainContext("site", 0, 0.0, path))) for path in paths]
+
+
+@run_in_event_loop
+async def test_small_initial_model_reverts_no_state_in_a_retry(tmp_path):
+    site = FakeSite(tmp_path)
+    site.base_value = 1e-4
+    (await site.train(1)).release_call()
+    site.version -= 1
+
+    assert await site.get_next_start() == (1, False)
 
 
 _UNDETECTED_DIVERGENCE = pytest.mark.xfail(

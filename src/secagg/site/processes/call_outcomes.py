@@ -60,7 +60,9 @@ class OpenCall:
         provisional_states: ProvisionalStates,
         queue: _OperationQueue,
         handle_failure: Callable[[], None],
+        base_version: int,
     ) -> None:
+        self._base_version = base_version
         self._store, self._history, self._queue = store, history, queue
         self._provisional_states = provisional_states
         self._handle_failure: Callable[[], None] | None = handle_failure
@@ -117,7 +119,9 @@ class OpenCall:
 
     def _add_provisional_state(self, sizes: UpdateSizes) -> None:
         state_id = self._store.read_state_id(includes_pending=True)
-        self._provisional_states.add_state(state_id, self._store.read_state_id(), sizes.norm)
+        self._provisional_states.add_state(
+            state_id, self._store.read_state_id(), sizes.norm, self._base_version
+        )
 
     def _record_outcome(self, *, has_succeeded: bool) -> None:
         self.has_succeeded = has_succeeded
@@ -144,7 +148,7 @@ class CallOutcomes:
         self._failure_count = 0
         self._is_closed = False
 
-    async def end_last_call(self, next_base: Model) -> None:
+    async def end_last_call(self, next_base: Model, next_version: int) -> None:
         """No call may be running."""
         if (call := self._last_call) is not None:
             self._last_call = None
@@ -153,15 +157,16 @@ class CallOutcomes:
                 self._failure_count = 0
         await self._queue.wait_until_idle()
         if self._provisional_states:
-            operation = functools.partial(self._judge_provisional_state, next_base)
+            operation = functools.partial(self._judge_provisional_state, next_base, next_version)
             task = self._queue.submit_operation(operation)
             if call is not None and call.has_succeeded:  # Its process is still running.
                 task.add_done_callback(self._count_reverted_call)
             await asyncio.wait([task])
 
-    def _judge_provisional_state(self, next_base: Model) -> bool:
+    def _judge_provisional_state(self, next_base: Model, next_version: int) -> bool:
         is_reverted = self._provisional_states.revert_diverged_state(
             self._store.read_state_id(),
+            next_version,
             functools.partial(measure_model_norm, next_base),
             self._store.restore_state,
         )
@@ -181,7 +186,12 @@ class CallOutcomes:
         operation = functools.partial(self._store.begin_call, context.version)
         view, has_failed = await asyncio.shield(self._queue.submit_operation(operation))
         self._last_call = OpenCall(
-            self._store, self._history, self._provisional_states, self._queue, self._count_failure
+            self._store,
+            self._history,
+            self._provisional_states,
+            self._queue,
+            self._count_failure,
+            context.version,
         )
         return self._last_call, replace(context, previous_call_failed=has_failed, state_view=view)
 

@@ -23,6 +23,7 @@ _FILE_NAME = "provisional-states.json"
 class _Entry(msgspec.Struct):
     previous_state_id: str
     update_norm: float
+    base_version: int
 
 
 class _Record(msgspec.Struct):
@@ -42,9 +43,12 @@ class ProvisionalStates:
     def __bool__(self) -> bool:
         return bool(self._record.entries)
 
-    def add_state(self, state_id: str, previous_state_id: str, update_norm: float) -> None:
+    def add_state(
+        self, state_id: str, previous_state_id: str, update_norm: float, base_version: int
+    ) -> None:
         if state_id != previous_state_id:
-            entry = _Entry(previous_state_id, min(sys.float_info.max, update_norm))  # For JSON.
+            finite_norm = min(sys.float_info.max, update_norm)  # For JSON.
+            entry = _Entry(previous_state_id, finite_norm, base_version)
             entries = self._record.entries | {state_id: entry}
             self._record.entries = dict(list(entries.items())[-MAX_GENERATION_COUNT:])
             self._write_record()
@@ -57,6 +61,7 @@ class ProvisionalStates:
     def revert_diverged_state(
         self,
         state_id: str,
+        base_version: int,
         measure_base_norm: Callable[[], float],
         restore_state: Callable[[str], bool],
     ) -> bool:
@@ -68,7 +73,8 @@ class ProvisionalStates:
         # A model of zeros has no scale yet.
         limit = MAX_GROWTH_FACTOR * max(measure_base_norm(), self._record.reverted_norm)
         while (entry := entries.pop(state_id, None)) is not None:
-            if not 0 < limit < entry.update_norm:
+            # Until a version follows the call, the model says nothing about the others' updates.
+            if entry.base_version == base_version or not 0 < limit < entry.update_norm:
                 break
             diverged_entries.append(entry)
             state_id = entry.previous_state_id
