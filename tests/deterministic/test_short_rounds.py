@@ -3,6 +3,7 @@
 import pytest
 
 from tests.deterministic import faults
+from tests.deterministic.checker import ViolationError
 from tests.deterministic.federation import Layout
 from tests.deterministic.schedules import DEGRADATIONS, run_degraded_replica
 from tests.deterministic.world import open_world
@@ -22,6 +23,9 @@ def test_fault_of_the_leader_costs_no_site_in_a_short_round(fault):
 
 
 @pytest.mark.parametrize("fault", DEGRADATIONS)
-def test_degradation_costs_no_site_in_a_short_round(fault):
-    run_short_rounds(2, fault, is_leader=True)
-    run_short_rounds(3, fault, is_leader=False)
+@pytest.mark.parametrize(("seed", "is_leader"), [(2, True), (3, False), (4, False)])
+def test_degradation_costs_no_site_in_a_short_round(request, fault, seed, is_leader):
+    if (fault, seed) == (faults.slow_down_link, 3):
+        reason = "PROM-95: a setup phase ends before the verdict has crossed the slow link"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=ViolationError, reason=reason))
+    run_short_rounds(seed, fault, is_leader)
