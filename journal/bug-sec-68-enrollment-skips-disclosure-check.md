@@ -18,4 +18,4 @@ The authority cannot decide this when it signs. No site runs a job before it exi
 failing. Only the leader knows the candidates, at each draw. It would have to store whether each base and each job was accepted, wait whenever too few sites are
 connected, and offer a command to accept later. That would stop a large federation's further jobs during any wide outage, so it was not built.
 
-`test_revert_needs_acceptance_if_only_one_sample_of_sites_runs_the_job` in `tests/protocol/test_disclosure.py` is an expected failure.
+`test_new_base_needs_acceptance_if_only_one_sample_of_sites_runs_the_job` in `tests/protocol/test_disclosure.py` is an expected failure.

@@ -27,13 +27,13 @@ def test_two_trailers_of_one_round_do_not_differ_by_one_site():
 
 
 @pytest.mark.xfail(strict=True, reason="SEC-68: the check counts every enrolled site")
-def test_revert_needs_acceptance_if_only_one_sample_of_sites_runs_the_job():
+def test_new_base_needs_acceptance_if_only_one_sample_of_sites_runs_the_job():
     membership = get_membership(600, 400, site_count=800)
     cluster = MemoryCluster(membership)
     for index in range(600, 800):
         cluster.disconnect_site(index)
     state = cluster.view.state
-    base = sign_base(membership.signing_key, state.head_digest, state.head_manifest.model, 0)
+    base = sign_base(membership.signing_key, state.head_digest, state.head_manifest.model, None)
 
     with contextlib.suppress(ConfigurationError):
         cluster.commit(change_base(cluster.view, base, 0.0))

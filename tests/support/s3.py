@@ -117,6 +117,8 @@ class S3Server:
 
     def pause(self):
         self._process.send_signal(signal.SIGSTOP)
+        # On a loaded machine, other threads answer requests until one has received the signal.
+        os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self):
         self._process.send_signal(signal.SIGCONT)
