@@ -12,4 +12,4 @@ Over seeds 0 to 31, 0.4.0 fails for 2 and 26, and this release for 0 and 9. Seed
 
 An attempt opens 18 s after the start, and samples a slow site that holds no model yet. It needs 37 s until its report and 21 s for its upload, of a window of 54 s.
 Awaiting an upload that is under way until the extended deadline was tried, but that adds only 3 s, and the site was still cut off. The opening would have to wait for the prefetch.
-Seed 0 is an expected failure, and seed 2 was added.
+Later changes moved the draws again, so seed 0 passes without a fix of this fault. Seed 2 was added.

@@ -49,10 +49,7 @@ def list_counted_sites(world, job):
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("back_to_back", [False, True])
-def test_two_jobs_cut_off_no_slow_site(request, seed, back_to_back):
-    if (seed, back_to_back) == (0, True):
-        reason = "PROM-96: a slow site is sampled before it has had time to prefetch the model"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=ViolationError, reason=reason))
+def test_two_jobs_cut_off_no_slow_site(seed, back_to_back):
     with open_slow_world(seed, back_to_back=back_to_back) as world:
         world.wait_for_more_versions(6, 8 * LAYOUT.round_seconds)
 
