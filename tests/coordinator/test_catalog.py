@@ -97,7 +97,7 @@ def test_catch_up_is_computed_again_after_a_transient_failure(tmp_path, error, i
         head_manifest=SimpleNamespace(version=5),
         current_settings=settings,
     )
-    cache = CatchUpCache(None, None, SimpleNamespace(state=state), tmp_path)
+    cache = CatchUpCache(None, None, SimpleNamespace(state=state), tmp_path, tmp_path)
     entry = ("delta", SimpleNamespace(path=tmp_path))
     cache._load_or_compute = mock.AsyncMock(side_effect=[error, entry])
 
@@ -109,6 +109,37 @@ def test_catch_up_is_computed_again_after_a_transient_failure(tmp_path, error, i
             return await cache.open_catch_up(2, 5)
 
     assert asyncio.run(open_catch_up_twice()) == (entry if is_retried else None)
+
+
+@pytest.mark.parametrize(("model_size", "expected_peak"), [(10**6, 6), (2 * 10**8, 2), (10**9, 1)])
+def test_catch_ups_of_all_workers_and_jobs_share_a_memory_budget(
+    tmp_path, model_size, expected_peak
+):
+    active_versions, active_counts = set(), []
+
+    async def iterate_manifest_pages(*versions):
+        models = [SimpleNamespace(digest=bytes([item]), size=model_size) for item in versions]
+        yield [SimpleNamespace(version=item.digest[0], model=item) for item in models]
+
+    async def compute_entry(index_path, base, target, headers):
+        active_versions.add(base.version)
+        active_counts.append(len(active_versions))
+        while len(active_counts) < expected_peak:
+            await asyncio.sleep(0.001)
+        await asyncio.sleep(0.05)
+        active_versions.remove(base.version)
+
+    async def compute_in_separate_caches():
+        catalog = SimpleNamespace(iterate_manifest_pages=iterate_manifest_pages)
+        async with asyncio.timeout(60), asyncio.TaskGroup() as group:
+            for base_version in range(6):
+                cache = CatchUpCache(None, catalog, None, tmp_path / str(base_version), tmp_path)
+                cache._load_delta_header, cache._compute_entry = mock.AsyncMock(), compute_entry
+                group.create_task(cache._load_or_compute(base_version, 8))
+
+    asyncio.run(compute_in_separate_caches())
+
+    assert (len(active_counts), max(active_counts)) == (6, expected_peak)
 
 
 def test_page_from_an_unavailable_or_lagging_store_is_read_again():

@@ -273,12 +273,7 @@ class BlobStore:
         """
         path = self.get_path(blob.attempt, blob.digest).with_suffix(_LOCK_SUFFIX)
         await asyncio.to_thread(self._create_attempt_directory, blob.attempt)
-        with await asyncio.to_thread(path.open, "wb") as file:
-            deadline = get_monotonic_time() + timeout_seconds
-            while not (is_held := _try_lock(file.fileno(), fcntl.LOCK_EX)):
-                if get_monotonic_time() >= deadline:
-                    break
-                await asyncio.sleep(0.005)
+        async with lock_file(path, timeout_seconds) as is_held:
             try:
                 yield
             finally:
@@ -397,6 +392,18 @@ def _try_lock(descriptor: int, operation: int) -> bool:
     except BlockingIOError:
         return False
     return True
+
+
+@contextlib.asynccontextmanager
+async def lock_file(path: Path, timeout_seconds: float) -> AsyncIterator[bool]:
+    """Exclude other processes. After `timeout_seconds`, yield False and run without the lock."""
+    with await asyncio.to_thread(path.open, "wb") as file:
+        deadline = get_monotonic_time() + timeout_seconds
+        while not (is_held := _try_lock(file.fileno(), fcntl.LOCK_EX)):
+            if get_monotonic_time() >= deadline:
+                break
+            await asyncio.sleep(0.005)
+        yield is_held
 
 
 def _is_locked(path: Path) -> bool:

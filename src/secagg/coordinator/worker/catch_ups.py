@@ -18,10 +18,16 @@ from secagg.protocol.manifest import Manifest
 from secagg.protocol.vector.delta import create_delta, strip_blocks
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, BytesLike, compute_digest, decode, encode
-from secagg.storage.blobs import BlobReader, BlobStore
+from secagg.storage.blobs import BlobReader, BlobStore, lock_file
 from secagg.transport.errors import ErrorCode, RequestError
 
 logger = logging.getLogger(__name__)
+
+_MEMORY_BUDGET_BYTES = 2**30
+"""Of a node's concurrent computations. One always runs, whatever its model's size."""
+_MODEL_COPY_COUNT = 2.5
+_SLOT_TIMEOUT_SECONDS = 600.0
+"""Only a hung worker holds a slot for that long."""
 
 _Entry = tuple[CatchUp, BlobReader]
 
@@ -34,8 +40,15 @@ class CatchUpCache:
     """
 
     def __init__(
-        self, blobs: BlobReplicator, catalog: Catalog, follower: Follower, directory: Path
+        self,
+        blobs: BlobReplicator,
+        catalog: Catalog,
+        follower: Follower,
+        directory: Path,
+        slot_directory: Path,
     ) -> None:
+        """All jobs and workers of a node share `slot_directory`."""
+        self._slot_directory = slot_directory
         self._blobs, self._catalog, self._follower = blobs, catalog, follower
         self._files = BlobStore(directory)
         """Its attempt numbers are target versions."""
@@ -106,9 +119,16 @@ class CatchUpCache:
             if entry := await asyncio.to_thread(self._open_entry, index_path):
                 return entry
             headers = [await self._load_delta_header(manifest) for manifest in later]
-            models = [Model(await self._blobs.load_blob(item.model)) for item in (base, later[-1])]
-            delta = await asyncio.to_thread(create_delta, models[0], models[1], headers)
-            return await asyncio.to_thread(self._store_entry, index_path, base, version, delta)
+            slot_path = self._slot_directory / f"catch-up-{_select_slot(base)}.lock"
+            async with lock_file(slot_path, _SLOT_TIMEOUT_SECONDS):
+                return await self._compute_entry(index_path, base, later[-1], headers)
+
+    async def _compute_entry(
+        self, index_path: Path, base: Manifest, target: Manifest, headers: list[bytes]
+    ) -> _Entry:
+        models = [Model(await self._blobs.load_blob(item.model)) for item in (base, target)]
+        delta = await asyncio.to_thread(create_delta, models[0], models[1], headers)
+        return await asyncio.to_thread(self._store_entry, index_path, base, target.version, delta)
 
     async def _load_delta_header(self, manifest: Manifest) -> bytes:
         if manifest.delta is None:  # Its base may have had other tensors.
@@ -136,6 +156,12 @@ class CatchUpCache:
         if (entry := self._open_entry(index_path)) is None:
             raise UnavailableError(f"the catch-up to version {version} is corrupt on disk")
         return entry
+
+
+def _select_slot(base: Manifest) -> int:
+    """A larger model has fewer slots, and shares them with the smaller ones."""
+    slot_count = int(_MEMORY_BUDGET_BYTES / (_MODEL_COPY_COUNT * max(base.model.size, 1)))
+    return base.version % min(max(slot_count, 1), MAX_CATCH_UP_GAP)
 
 
 def _log_failure(task: asyncio.Task[_Entry]) -> None:

@@ -81,6 +81,7 @@ class QueryHandlers:
             self._catalog,
             services.follower,
             services.directory.get_catch_up_directory(services.job),
+            services.directory.data_directory,
         )
 
     def list_routes(self) -> list[web.RouteDef]:
