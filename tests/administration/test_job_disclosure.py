@@ -1,11 +1,17 @@
 """A later change cannot silently remove the randomness that let a further job be created."""
 
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest import mock
+
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from secagg.administration.authority.membership import approve_requests, change_policy, revoke_sites
 from secagg.administration.authority.record import Authority, JobRecord
+from secagg.administration.control.disclosure import require_job_acceptance
 from secagg.administration.roster import RosterRow
 from secagg.errors import ConfigurationError
 from secagg.identity.issuance import CertificateRequest
@@ -68,3 +74,34 @@ def test_revocation_warns_about_the_sample_of_a_further_job(authority):
     assert any(
         "can disclose" in note for note in revoke_sites(authority, state, site_ids, {}).notes
     )
+
+
+@pytest.mark.parametrize(
+    ("head_version", "survivor_count", "connected_count", "closed_count", "is_refused"),
+    [
+        pytest.param(20, 600, 600, 0, True, id="one_sample_runs_the_job"),
+        pytest.param(20, 600, 800, 200, True, id="other_sites_are_closed"),
+        pytest.param(20, 800, 0, 0, False, id="outage"),
+        pytest.param(1, 540, 800, 0, False, id="short_history"),
+        pytest.param(0, 0, 0, 0, False, id="not_started"),
+    ],
+)
+def test_command_counts_only_the_sites_that_run_the_job(
+    authority, head_version, survivor_count, connected_count, closed_count, is_refused
+):
+    roster = authority.read_state().roster
+    site_ids = [entry.site_id for entry in roster.sites[:survivor_count]]
+    client = mock.AsyncMock()
+    client.get_status.return_value = SimpleNamespace(
+        head_version=head_version,
+        connected_site_count=connected_count,
+        closed_site_count=closed_count,
+    )
+    client.list_versions.return_value = [
+        SimpleNamespace(survivor_ids=ids) for ids in (site_ids[:540], site_ids[-540:])
+    ]
+    refusal = pytest.raises(ConfigurationError, match="the 600 sites that have recently run")
+
+    with refusal if is_refused else contextlib.nullcontext():
+        asyncio.run(require_job_acceptance(client, "a revert", 600, roster, is_accepted=False))
+    asyncio.run(require_job_acceptance(client, "a revert", 600, roster, is_accepted=True))

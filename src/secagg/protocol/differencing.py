@@ -55,23 +55,37 @@ def _count_enrolled_sites(roster: Roster) -> int:
     return sum(not site.is_revoked for site in roster.sites)
 
 
-def are_uniform_samples_random_enough(sample_size: int, roster: Roster) -> bool:
+def are_uniform_samples_random_enough(
+    sample_size: int, roster: Roster, active_site_count: int | None = None
+) -> bool:
     site_count = _count_enrolled_sites(roster)
+    if active_site_count is not None:
+        site_count = min(site_count, active_site_count)
     probabilities = [min(sample_size / max(site_count, 1), 1.0)] * site_count
     return are_samples_random_enough(probabilities, roster)
 
 
 def require_disclosure_acceptance(
-    operation: str, sample_size: int, roster: Roster, *, is_accepted: bool
+    operation: str,
+    sample_size: int,
+    roster: Roster,
+    *,
+    is_accepted: bool,
+    active_site_count: int | None = None,
 ) -> None:
-    """Refuse `operation`, such as "a revert", if it may disclose updates without `is_accepted`."""
-    if is_accepted or are_uniform_samples_random_enough(sample_size, roster):
+    """Refuse `operation`, such as "a revert", if it may disclose updates without `is_accepted`.
+
+    Without `active_site_count`, every enrolled site is assumed to run the job.
+    """
+    if is_accepted or are_uniform_samples_random_enough(sample_size, roster, active_site_count):
         return
-    site_count = _count_enrolled_sites(roster)
+    sites = f"{_count_enrolled_sites(roster)} enrolled sites"
+    if active_site_count is not None:
+        sites = f"the {active_site_count} sites that have recently run the job, of {sites},"
     raise ConfigurationError(
         f"{operation} can disclose a site's update: if sites train again from a model that they "
         "have already trained from, the two sums differ by the updates of the sites that miss one "
-        f"of them. Samples of sample_size={sample_size} from {site_count} enrolled sites do not "
+        f"of them. Samples of sample_size={sample_size} from {sites} do not "
         "vary enough to prevent that (samples of 600 need about 775 sites). Nothing was changed. "
         "If the members accept this, repeat the command with --accept-disclosure"
     )

@@ -6,11 +6,11 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from secagg.administration.authority.record import lock_authority
+from secagg.administration.control.disclosure import require_job_acceptance
 from secagg.administration.control.model_comparison import load_replacement
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.queries.client import ClusterClient
 from secagg.errors import ConfigurationError, UnavailableError
-from secagg.protocol.differencing import require_disclosure_acceptance
 from secagg.protocol.membership import verify_policy
 from secagg.protocol.operations import ChangeBase
 from secagg.protocol.rounds.report_layout import describe_oversized_reports
@@ -45,8 +45,8 @@ async def change_base(
         )
         if refusal := describe_oversized_reports(policy, Model(data)):
             raise ConfigurationError(refusal)
-        # The leader checks this too, but only after the upload.
-        require_disclosure_acceptance(
+        await require_job_acceptance(
+            client,
             "a replacement" if source_version is None else "a revert",
             policy.sample_size,
             state.roster,

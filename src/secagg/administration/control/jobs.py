@@ -27,6 +27,7 @@ from secagg.administration.authority.record import (
     write_authority_state,
 )
 from secagg.administration.control.admissible_changes import require_installable_policy
+from secagg.administration.control.disclosure import require_job_acceptance
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.privacy.federation import (
     check_policy_change,
@@ -104,7 +105,9 @@ async def create_job(
         if refusal := describe_oversized_reports(policy, Model(parts.trained)):
             raise ConfigurationError(refusal)
         await require_recorded_jobs(client, status, state)
-        _require_acceptance(state, policy, status.job_names, is_accepted=accepts_disclosure)
+        await _require_acceptance(
+            client, state, policy, status.job_names, is_accepted=accepts_disclosure
+        )
         record = JobRecord(
             sign_document(authority.signing_key, policy),
             {**policy_values, "sample_size": policy.sample_size},
@@ -144,17 +147,27 @@ def _derive_first_policy(
     return replace(policy, job=job)
 
 
-def _require_acceptance(
-    state: AuthorityState, policy: Policy, job_names: Sequence[str], *, is_accepted: bool
+async def _require_acceptance(
+    client: ClusterClient,
+    state: AuthorityState,
+    policy: Policy,
+    job_names: Sequence[str],
+    *,
+    is_accepted: bool,
 ) -> None:
     """No comparison can rule out that two models get nearly equal updates, so none is made.
 
     Either job's sum may be the later one, so the samples of every job must be random enough.
     """
-    for item in (policy, *(state.select_job(job).policy for job in job_names)):
-        require_disclosure_acceptance(
-            "a further job, if its model resembles another job's,",
-            item.sample_size,
+    operation = "a further job, if its model resembles another job's,"
+    require_disclosure_acceptance(
+        operation, policy.sample_size, state.roster, is_accepted=is_accepted
+    )
+    for job in job_names:
+        await require_job_acceptance(
+            client.select_job(job),
+            operation,
+            state.select_job(job).policy.sample_size,
             state.roster,
             is_accepted=is_accepted,
         )
