@@ -20,6 +20,8 @@ Keys, shares, the committee, the certificate, the restoration of secrets and the
 
 ## Attempts are not stored
 
+[LOSS-95](bug-loss-95-failover-restarts-task.md) has since replaced this decision by checkpoints.
+
 With fixed groups, a second sum is as safe as the first. So a new leader starts a new attempt, and a task needs no table, checkpoint or phase in the ledger: it commits its request and its outcome.
 The cost is that a site which has left since its upload is omitted after a failover, with its group. No site is told that its upload is committed, so no promise is broken.
 A result is split into ledger records of 256 KiB, so backups, scrubbing and recovery needed no change. As a blob, it would have needed a case in each.

@@ -1,6 +1,7 @@
 """Cancelled tasks, the priority of rounds over tasks, and the budget of a repeated upload."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -11,6 +12,7 @@ from secagg.administration.privacy.report import build_privacy_report
 from secagg.errors import ConfigurationError
 from secagg.protocol.messages import Confirmation
 from secagg.protocol.rounds import site_heartbeats
+from secagg.protocol.tasks import attempt
 from secagg.protocol.tasks.messages import TaskAcceptance
 from secagg.protocol.tasks.records import TaskExclusion
 from secagg.protocol.wire import encode
@@ -70,7 +72,18 @@ def test_sessions_of_a_large_roster_are_spread_out_within_the_answer_timeout(mon
         assert 2 < max(times) - min(times) < 8
 
 
-def test_report_and_sites_count_both_uploads_of_a_private_task_with_a_failover():
+def fail_checksums(monkeypatch, count):
+    unmask_sum, indexes = attempt.unmask_sum, itertools.count()
+    monkeypatch.setattr(
+        attempt, "unmask_sum", lambda *items: None if next(indexes) < count else unmask_sum(*items)
+    )
+
+
+@pytest.mark.parametrize("upload_count", [1, 2])
+def test_private_task_is_charged_again_for_an_abort_but_not_for_a_failover(
+    upload_count, monkeypatch
+):
+    fail_checksums(monkeypatch, upload_count - 1)
     with open_running_world() as world:
         inject_once(world, Confirmation, lambda: faults.crash(world, world.leader, 2.0))
         options = {"dp_noise_multiplier": 1.0, "dp_max_epsilon": 20.0}
@@ -78,10 +91,11 @@ def test_report_and_sites_count_both_uploads_of_a_private_task_with_a_failover()
         record = world.wait_for_record(world.submit_task(dp_clip_norms="counts[3]=1", **options))
 
         report = world.call_client(build_privacy_report)
-        assert (record.site_count, report.attempt_count) == (9, 2)
-        assert set(report.site_epsilons.values()) == {compute_epsilon(1.0, report.delta)}
+        assert (record.site_count, report.attempt_count) == (9, upload_count)
+        rho = upload_count / 2
+        assert set(report.site_epsilons.values()) == {compute_epsilon(rho, report.delta)}
         spendings = {PrivacyBudget(site.directory.data_directory).spending for site in world.sites}
-        assert spendings == {Spending(1.0, 2)}
+        assert spendings == {Spending(rho, upload_count)}
 
 
 def test_simultaneous_submissions_wait_for_the_authority_lock():
@@ -110,7 +124,8 @@ def run_private_task(world):
     return world.wait_for_record(world.submit_task(dp_clip_norms="counts[3]=1", **options))
 
 
-def test_private_task_fails_after_two_charged_attempts_under_different_leaders():
+def test_private_task_fails_after_two_charged_attempts_under_different_leaders(monkeypatch):
+    fail_checksums(monkeypatch, 2)
     with open_running_world() as world:
         crashed_runs = set()
 

@@ -64,7 +64,6 @@ def test_task_survives_a_restart_of_all_nodes(outage_seconds):
         assert world.run_task() == ALL_SITES
 
 
-@mark_known_failure("LOSS-95: only the leader's memory holds the uploads of a task")
 def test_upload_of_a_site_that_has_left_survives_a_failover():
     with open_running_world() as world:
         allow_round_failures(world)

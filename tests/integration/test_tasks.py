@@ -4,11 +4,13 @@ import json
 import subprocess
 
 import numpy as np
+import pytest
 
-from tests.integration.task_functions import create_statistics
+from tests.integration.task_functions import create_histogram, create_statistics
 from tests.integration.test_corrupt_state import recover
 from tests.integration.test_jobs import stop_cluster
 from tests.support.commands import COMMAND, read_error_output, read_json_output, run_command
+from tests.support.replica_group import wait_until
 
 TASK_OPTION = "--task=statistics=tests.integration.task_functions:get_statistics"
 
@@ -73,6 +75,54 @@ def test_sum_survives_a_leader_kill_a_recovery_and_a_restore(create_deployment, 
     assert "secagg authority sync" in read_error_output(*list_sum_arguments(deployment))
     run_command("authority", "sync", path)
     assert_plaintext_sum(read_json_output(*list_sum_arguments(deployment)), other_group)
+
+
+def test_stored_uploads_survive_the_loss_of_their_site_and_of_the_leader(create_deployment):
+    deployment = create_deployment(6, replica_count=3)
+    path, (slow_id, *other_ids) = deployment.path, deployment.site_ids
+    option = "--task=histogram=tests.integration.task_functions:get_histogram"
+    deployment.start_site_process(slow_id, option, "--max-mbps=4")
+    for site_id in other_ids:
+        deployment.start_site_process(site_id, option)
+    deployment.wait_for_connected_sites(6)
+    privacy = (
+        f"--dp-clip-norm=histogram[{len(create_histogram(slow_id))}]=1e5",
+        "--dp-noise-multiplier=0.1",
+        "--dp-max-epsilon=1000",
+    )
+    arguments = [*COMMAND, "sum", path, "--task=histogram", "--timeout=90", "--json", *privacy]
+
+    def list_stored_sites():
+        logs = {site_id: (path / f"{site_id}.log").read_text() for site_id in other_ids}
+        return [site_id for site_id, text in logs.items() if "upload stored" in text]
+
+    with subprocess.Popen(arguments, stdout=subprocess.PIPE) as command:
+        wait_until(list_stored_sites, "a site's upload is stored")
+        deployment.stop_sites(list_stored_sites()[0])
+        deployment.cluster.kill_nodes(deployment.get_status().leader)
+        result = json.loads(command.communicate(timeout=120)[0])
+
+    assert result["site_ids"] == list(deployment.site_ids)
+    expected = sum(map(create_histogram, deployment.site_ids))
+    noise = np.array(result["sums"]["histogram"]) - expected
+    assert noise.std() == pytest.approx(result["noise_deviations"]["histogram"], rel=0.02)
+    assert read_json_output("privacy", "report", path)["attempt_count"] == 1
+
+
+def test_recovery_ends_an_open_task_with_its_cause(create_deployment):
+    deployment = create_deployment(4)
+    start_sites(deployment)
+    arguments = list_sum_arguments(deployment, "--config=seconds=1000")
+
+    with subprocess.Popen([*COMMAND, *arguments], stderr=subprocess.PIPE, text=True) as command:
+        deployment.wait_for_status(lambda status: status.open_tasks, "the task is open")
+        stop_cluster(deployment)
+        recover(next(iter(deployment.cluster.nodes.values())))
+        deployment.cluster.start_all_nodes()
+        assert "`secagg coordinator recover` or" in command.communicate(timeout=120)[1]
+
+    [record] = read_json_output("task", "list", deployment.path)
+    assert record["site_count"] == 0
 
 
 def test_small_federation_is_told_what_to_do_about_a_faulty_site(create_deployment, tmp_path):

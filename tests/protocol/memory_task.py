@@ -12,6 +12,7 @@ from secagg.protocol.privacy.account import SpendingAccount
 from secagg.protocol.privacy.clip_norms import parse_clip_norms
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.task_values import decode_sums, encode_values
+from secagg.protocol.tasks.checkpoint import TaskCheckpoint
 from secagg.protocol.tasks.context import TaskContext, TaskDescriptor
 from secagg.protocol.tasks.groups import extend_groups
 from secagg.protocol.tasks.leader import TaskLeader
@@ -23,6 +24,7 @@ from secagg.protocol.tasks.messages import (
     TaskAnswer,
     TaskDismissal,
     TaskKeysRequest,
+    UploadReceipt,
 )
 from secagg.protocol.tasks.participant import TaskParticipant
 from secagg.protocol.tasks.privacy import clip_values
@@ -96,6 +98,9 @@ class MemoryTask:
         self.participants = {}
         self._contexts = {}
         self.spending_records = []
+        self.encoded_checkpoint = None
+        self.receipts = {}
+        """By run: the sites that were told that their uploads are stored."""
         self.replace_leader()
 
     def replace_leader(self):
@@ -108,7 +113,11 @@ class MemoryTask:
             answer_timeout_seconds=ANSWER_TIMEOUT_SECONDS,
             now=self.now,
             spending=SpendingAccount(self.spending_records, self.epoch),
+            is_inherited=self.encoded_checkpoint is not None,
         )
+        if self.encoded_checkpoint is not None:
+            checkpoint = decode(self.encoded_checkpoint, TaskCheckpoint)
+            self.leader.restore_checkpoint(checkpoint, self.now)
         self._answers = deque((index, TaskAcceptance()) for index in sorted(self.present_sites))
 
     def create_context(self, sample):
@@ -134,6 +143,9 @@ class MemoryTask:
     def _answer_request(self, index, request):
         if isinstance(request, TaskDismissal):
             self.dismissals[index] = request
+            return None
+        if isinstance(request, UploadReceipt):
+            self.receipts.setdefault(request.run, set()).add(index)
             return None
         if isinstance(request, ComputeRequest):
             self.computing_sites.add(index)
@@ -170,6 +182,8 @@ class MemoryTask:
             return outcome
         if record := leader.charge_attempt():
             self.spending_records.append(record)
+        if checkpoint := leader.take_checkpoint(includes_new_uploads=self.now % 2 == 0):
+            self.encoded_checkpoint = encode(checkpoint)
         for index in sorted(leader.take_due_sites()):
             for request in leader.build_requests(index):
                 if index in self.present_sites:
@@ -192,6 +206,7 @@ class MemoryTask:
             self.membership.authority_key, record, evidence, self.roster
         )
         survivors = {self.roster.index_by_site_id[site_id] for site_id in site_ids}
+        assert survivors >= self.receipts.get(self._contexts[evidence.descriptor].digest, set())
         sums = decode_sums(evidence.layout, evidence.total)
         assert_sums(sums, [self.arrays[index] for index in survivors])
         excluded = [index for data in outcome.exclusions.values() for index in unpack_indexes(data)]

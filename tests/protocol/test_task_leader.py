@@ -119,6 +119,30 @@ def test_invalid_answer_names_its_site_and_leaves_the_sum_correct(answer_type, c
     assert list_excluded(outcome, TaskExclusion.INVALID_ANSWER) == {4}
 
 
+def test_successor_does_not_resume_an_attempt_that_the_sites_have_left():
+    task = MemoryTask(6)
+    replace_answers(task, 0, PartAnswer, lambda _: task.present_sites.remove(0))
+    while not task.leader.aborts:
+        task.run_step()
+
+    task.replace_leader()
+
+    assert task.leader.attempt is None
+    assert len(task.leader.aborts) == 1
+    assert task.check_outcome(task.run()) == set(range(6)) - task.find_group(0)
+
+
+def test_resumed_attempt_that_aborts_late_is_repeated_with_the_kept_values():
+    task = MemoryTask(6, timeout_seconds=1.0)
+    replace_answers(task, 0, PartAnswer, lambda _: None)
+    while not task.encoded_checkpoint:
+        task.run_step()
+    task.replace_leader()
+    task.now += 100
+
+    assert task.check_outcome(task.run()) == set(range(6)) - task.find_group(0)
+
+
 def test_wrong_shares_of_a_member_are_skipped():
     task = MemoryTask(12)
     replace_answers(task, 4, RevealAnswer, lambda item: replace(item, shares=flip_bit(item.shares)))

@@ -155,7 +155,7 @@ def test_sum_has_its_stated_deviation_after_a_dropout_and_a_failover():
 
     def drop_site(index, request, answer):
         request_types.add(type(request))
-        if index == 0 and task.epoch == 2 and isinstance(request, PartRequest):
+        if index == 0 and isinstance(request, PartRequest):
             return task.present_sites.discard(0)
         return None if isinstance(request, RevealRequest) and task.epoch == 1 else answer
 

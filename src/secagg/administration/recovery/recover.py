@@ -42,7 +42,7 @@ from secagg.administration.recovery.sources import (
     summarize_source,
     survey_replicas,
 )
-from secagg.administration.recovery.state import create_recovered_state
+from secagg.administration.recovery.state import create_recovered_state, create_task_failures
 from secagg.cluster.copied_entries import delete_copy_record, record_copied_entries
 from secagg.cluster.data_replacement import (
     finish_replacement,
@@ -272,6 +272,9 @@ def _create_content(
     }
     state = states.pop(DEFAULT_JOB)
     records = {get_version_key(state.head_manifest.version): state.head}
+    records |= create_task_failures(
+        {job: item.state for job, item in continuation.jobs.items()}, now
+    )
     for index, discard in enumerate(discards):  # Each audit record needs its own sequence number.
         state = replace(state, sequence_number=state.sequence_number + bool(index))
         records |= discard.create_records(node.config, state)

@@ -13,6 +13,7 @@ from secagg.protocol import wire
 from secagg.protocol.chain import get_survivor_indexes
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.incarnation import COUNTER_RANGE_SIZE, INCARNATION_SIZE
+from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Evidence, Statement
 from secagg.protocol.membership import Policy, read_unverified_payload
 from secagg.protocol.operations import AttemptRecord
@@ -25,6 +26,13 @@ from secagg.protocol.rounds.state import (
 from secagg.protocol.settings import Settings
 from secagg.protocol.signed_base import SignedBase
 from secagg.protocol.tags import Tag
+from secagg.protocol.tasks.records import TaskRecord, get_task_key
+from secagg.protocol.tasks.transitions import get_due_version
+
+_TASK_FAILURE = (
+    "it was open in the state from which `secagg coordinator recover` or `secagg restore` "
+    "continued; run `secagg authority sync`, and then repeat the task"
+)
 
 
 def _advance_counter(value: int, recovery_count: int) -> int:
@@ -73,6 +81,25 @@ def create_recovered_state(
         signed_waivers=(),
         open_tasks=(),
     )
+
+
+def create_task_failures(states: Mapping[str, ClusterState], now: float) -> dict[str, bytes]:
+    """Return a record for each open task, which the recovery ends. `states` are by job.
+
+    A scheduled evaluation that is still due gets none, so that the leader can open it again.
+    """
+    records = {}
+    for item in states[DEFAULT_JOB].open_tasks:
+        request = item.task.request
+        if item.task.signed_policy and (state := states.get(request.job)):
+            policy = wire.decode(read_unverified_payload(state.signed_policy), Policy)
+            if request.models[0].version == get_due_version(policy, state.head_manifest.version):
+                continue
+        record = TaskRecord(
+            task=item.task, opened_at=item.opened_at, ended_at=now, failure=_TASK_FAILURE
+        )
+        records[get_task_key(item.task_id)] = wire.encode(record)
+    return records
 
 
 def _list_frozen_sets(state: ClusterState) -> list[bytes]:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -14,9 +14,9 @@ from secagg.concurrency import get_monotonic_time, run_until_first_returns, wait
 from secagg.coordinator.link_messages import MAX_LINK_MESSAGE_BYTES
 from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.coordinator.tasks.budget import MessageBudget
+from secagg.coordinator.tasks.checkpoints import CheckpointStore
 from secagg.coordinator.tasks.frames import RelayFrame
 from secagg.errors import ProtocolError
-from secagg.protocol.privacy.spending import SpendingRecord
 from secagg.protocol.tasks.leader import TaskLeader, TaskOutcome
 from secagg.protocol.tasks.messages import (
     TaskAcceptance,
@@ -63,19 +63,20 @@ class TaskDriver:
         links: ReplicaLinks,
         budget: MessageBudget,
         list_present_sites: Callable[[], Collection[int]],
-        commit_spending: Callable[[SpendingRecord], Awaitable[None]],
+        checkpoints: CheckpointStore,
     ) -> None:
         self._leader = leader
         self._replica_links = links
         self._budget = budget
         self._list_present_sites = list_present_sites
-        self._commit_spending = commit_spending
+        self._checkpoints = checkpoints
         self._invitation = encode(TaskInvitation(leader.open_task.task))
         self._links: set[_Link] = set()
         self._sessions: dict[int, _Session] = {}
         """By roster index: the session that last accepted the task. It may have closed."""
         self._inbox: deque[tuple[_Link, RelayFrame]] = deque()
         self._should_wake = asyncio.Event()
+        self._should_stop = asyncio.Event()
         self._has_stopped = False
         self._failure: str | None = None
         self._stalled_seconds = 0.0
@@ -85,6 +86,7 @@ class TaskDriver:
     def stop_task(self, failure: str) -> None:
         """Make `run` return `failure`, unless the task already has an outcome."""
         self._failure = failure
+        self._should_stop.set()
         self._should_wake.set()
 
     async def handle_link(self, request: web.Request) -> web.StreamResponse:
@@ -123,6 +125,11 @@ class TaskDriver:
     async def run(self) -> TaskOutcome:
         leader, planned_at = self._leader, float("-inf")
         try:
+            timeout_seconds = leader.open_task.task.request.timeout_seconds
+            if checkpoint := await self._checkpoints.load_checkpoint(
+                timeout_seconds, self._should_stop
+            ):
+                await asyncio.to_thread(leader.restore_checkpoint, checkpoint, self._get_time())
             while self._failure is None:
                 self._should_wake.clear()
                 for _ in range(len(self._inbox)):
@@ -137,6 +144,8 @@ class TaskDriver:
                     self.status = leader.build_status()
                     planned_at = get_monotonic_time()
                     delay_seconds = _TIMEOUT_CHECK_SECONDS
+                if self._failure is not None:  # The step's checkpoint may be uncommitted.
+                    break
                 await self._send_due_requests()
                 await wait_for_event(self._should_wake, delay_seconds)
             return TaskOutcome(None, self._failure, 0, {})
@@ -170,8 +179,10 @@ class TaskDriver:
         spending = leader.charge_attempt()
         for abort in leader.aborts[abort_count:]:
             logger.warning("an attempt of task %s aborted: %s", self.status.task_id, abort.cause)
-        if spending is not None:
-            await self._commit_spending(spending)
+        if outcome is None and (
+            checkpoint := leader.take_checkpoint(includes_new_uploads=self._checkpoints.is_due)
+        ):
+            await self._checkpoints.commit_checkpoint(checkpoint, spending, self._should_stop)
         return outcome
 
     def _process_frame(self, link: _Link, frame: RelayFrame) -> None:

@@ -1,13 +1,14 @@
-"""Deletes the candidate models that operators have uploaded for evaluations."""
+"""Deletes the files of tasks: candidate models that operators have uploaded, and checkpoints."""
 
 import asyncio
 import contextlib
 import time
 from typing import NoReturn
 
-from secagg.concurrency import repeat_forever
+from secagg.concurrency import repeat_forever, run_until_first_raises
 from secagg.coordinator.services import ProcessServices
 from secagg.protocol.tasks.request import FILE_ATTEMPT
+from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore
 
 _INTERVAL_SECONDS = 300.0
@@ -23,11 +24,31 @@ def delete_unused_files(store: BlobStore, used_digests: set[bytes]) -> None:
                 path.unlink()
 
 
+async def _delete_superseded_checkpoints(services: ProcessServices) -> NoReturn:
+    """`links.federation` never returns to an earlier state. A missed blob is deleted by its age."""
+    links, known = services.links, set[BlobRef]()
+
+    def list_current_blobs() -> set[BlobRef]:
+        open_tasks = links.federation.open_tasks if links.federation else ()
+        return {blob for item in open_tasks for blob in item.list_checkpoint_blobs()}
+
+    while True:
+        await links.changed.wait_until(lambda: list_current_blobs() != known)  # noqa: B023
+        previous, known = known, list_current_blobs()
+        for blob in previous - known:
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(services.blobs.local.delete_blob, blob)
+
+
 async def prune_task_files_forever(services: ProcessServices) -> NoReturn:
     async def prune_files() -> None:
         if (federation := services.links.federation) is not None and services.links.has_leader:
             requests = (item.task.request for item in federation.open_tasks)
             digests = {blob.digest for item in requests for blob in item.list_uploaded_files()}
+            for item in federation.open_tasks:
+                digests.update(blob.digest for blob in item.list_checkpoint_blobs())
             await asyncio.to_thread(delete_unused_files, services.blobs.local, digests)
 
-    await repeat_forever(prune_files, _INTERVAL_SECONDS)
+    await run_until_first_raises(
+        repeat_forever(prune_files, _INTERVAL_SECONDS), _delete_superseded_checkpoints(services)
+    )

@@ -1,7 +1,7 @@
 """The leader's list of open tasks: it opens them, runs a driver for each, and records their ends.
 
-A task takes two commits, one for its request and one for its outcome. A large result takes further
-ones before the last, which alone makes it visible.
+A task commits its request, its checkpoints and its outcome. A large result takes further commits
+before the last, which alone makes it visible.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from secagg.coordinator.job_tasks import run_for_each_job
 from secagg.coordinator.leader.state_store import FederationChange, StateStore
 from secagg.coordinator.services import ProcessServices
 from secagg.coordinator.tasks.budget import MessageBudget
+from secagg.coordinator.tasks.checkpoints import CheckpointStore
 from secagg.coordinator.tasks.driver import TaskDriver
 from secagg.coordinator.tasks.frames import get_task_link_path
 from secagg.coordinator.tasks.routing import find_open_task, parse_task_id
@@ -115,7 +116,11 @@ class TaskService:
             lambda: find_open_task(term.federation, task_id) is None, _WAIT_SECONDS
         ):
             if (record := await term.ledger.get_record(get_task_key(task_id))) is None:
-                raise RequestError(ErrorCode.NOT_FOUND, f"no task has ID {task_id.hex()}")
+                raise RequestError(
+                    ErrorCode.NOT_FOUND,
+                    f"no task has ID {task_id.hex()}; a restore or a recovery to an earlier state "
+                    "discards the tasks that were submitted since, so repeat the command",
+                )
             return create_response((decode(record, TaskRecord), None))
         driver = self._drivers.get(task_id)
         return create_response((None, driver and driver.status))
@@ -324,16 +329,23 @@ class TaskService:
             spending=self._term.spending,
             is_inherited=open_task.task_id in self._inherited_ids,
         )
+        checkpoints = CheckpointStore(open_task, self._services.blobs, self._commit_checkpoint)
         driver = TaskDriver(
-            leader, self._links, self._budget, self._list_present_sites, self._commit_spending
+            leader, self._links, self._budget, self._list_present_sites, checkpoints
         )
         self._drivers[open_task.task_id] = driver
         self._term.changed.notify()
         return await driver.run()
 
-    async def _commit_spending(self, record: SpendingRecord) -> None:
+    async def _commit_checkpoint(self, changed: OpenTask, spending: SpendingRecord | None) -> None:
+        def propose_checkpoint(state: ClusterState) -> Proposal:
+            return transitions.record_checkpoint(state, changed, spending)
+
+        get_time = self._links.clock.get_time
         try:
-            await self._term.commit_records({record.key: encode(record)})
+            await self._commit_when_it_fits(
+                lambda: self._term.commit_federation_change(propose_checkpoint, get_time)
+            )
         except Exception as error:
             raise _CommitError(error) from None
 
@@ -380,7 +392,7 @@ class TaskService:
             try:
                 return await commit()
             except OversizedValueError as error:
-                warn_once(logger, f"a task's outcome waits for a smaller state: {error}")
+                warn_once(logger, f"a task's commit waits for a smaller state: {error}")
                 await self._term.changed.wait(_WAIT_SECONDS)
 
 

@@ -392,7 +392,7 @@ class SessionHub:
                 session.index, self._follower.hints.prefetch_seconds
             ),
             is_node_ready=self._is_ready,
-            open_task_ids=tuple(item.task_id for item in state.open_tasks),
+            open_task_ids=state.open_task_ids,
             task_delay_seconds=get_task_delay(view) if state.open_tasks else UNSET,
             model_bytes=view.pacing.model_size,
             upload_bytes=view.pacing.upload_size,
@@ -521,7 +521,7 @@ class SessionHub:
             previous is None
             or (old_run is None) != (run is None)
             or previous.state.head != view.state.head
-            or previous.state.open_tasks != view.state.open_tasks
+            or previous.state.open_task_ids != view.state.open_task_ids
         ):
             return [*sample, *self._sessions]
         announced = view.next_sample ^ previous.next_sample

@@ -326,6 +326,10 @@ class FederationState(Document, frozen=True, kw_only=True):
     """None until an operator first starts the archive."""
 
     @property
+    def open_task_ids(self) -> tuple[bytes, ...]:
+        return tuple(item.task_id for item in self.open_tasks)
+
+    @property
     def awaits_incarnation(self) -> bool:
         """Whether the authority has yet to confirm a recovery. No attempt opens until it has."""
         return bool(self.recovery_nonce) and not self.signed_incarnation

@@ -1,14 +1,15 @@
 """The leader's side of one attempt at a task, from the keys to the unmasked sum.
 
 Invariant: an attempt freezes one survivor set, a union of complete groups, and asks for shares
-only with the certificate of that set. Nothing of an attempt is stored, so no other leader can
-continue it with another set.
+only with the certificate of that set. The participants are committed before an upload is requested,
+and the survivors before a confirmation is, so every leader continues with the same two sets.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from enum import StrEnum
+from typing import Self
 
 import numpy as np
 
@@ -43,6 +44,7 @@ from secagg.protocol.sharing.shamir import SHARE_BYTES
 from secagg.protocol.sharing.shares import RevealTables, ShareTable, encode_share_table
 from secagg.protocol.signatures import verify_signature
 from secagg.protocol.task_values import get_encoded_size
+from secagg.protocol.tasks.checkpoint import Abort, AttemptProgress, AttemptSetup
 from secagg.protocol.tasks.context import TaskContext
 from secagg.protocol.tasks.masking import unmask_sum
 from secagg.protocol.tasks.messages import (
@@ -51,9 +53,11 @@ from secagg.protocol.tasks.messages import (
     PartRequest,
     RunAnswer,
     TaskKeysRequest,
+    UploadReceipt,
 )
 from secagg.protocol.tasks.participant import SELF_MASK_KIND
 from secagg.protocol.tasks.records import TaskEvidence, decode_layout
+from secagg.protocol.tasks.request import AuthorizedTask
 from secagg.protocol.tasks.uploads import UploadSum
 from secagg.protocol.wire import Flags, list_positions, pack_flags, pack_indexes
 
@@ -75,13 +79,6 @@ _ANSWER_TYPES = {
     Step.CONFIRM: Confirmation,
     Step.REVEAL: RevealAnswer,
 }
-
-
-@dataclass(frozen=True)
-class Abort:
-    cause: str
-    is_sum_corrupt: bool = False
-    """Whether a site's upload or shares were wrong, and nothing names that site."""
 
 
 @dataclass(frozen=True)
@@ -110,6 +107,11 @@ class TaskAttempt:
         """The sites with a request that the caller has yet to send."""
         self.spending: SpendingRecord | None = None
         """Of a private task, until `TaskLeader.charge_attempt` takes it."""
+        self.setup: AttemptSetup | None = None
+        """From the step `UPLOAD` on."""
+        self._stored_positions: set[int] = set()
+        """The sites whose uploads are in the latest checkpoint."""
+        self._stored_step = Step.KEYS
         self._descriptor = descriptor
         self._encoded_layout = encoded_layout
         self._data_size = get_encoded_size(decode_layout(encoded_layout))
@@ -120,11 +122,53 @@ class TaskAttempt:
         """Of the current step, by position."""
         self._key_table = b""
         self._key_holders = self._participants = self._create_flags(())
-        self._mask_key_bundles: dict[int, bytes] = {}
         self._uploads = UploadSum(context, self._data_size, ())
         self._opening: _Opening | None = None
         self._certificate: Certificate | None = None
         self._min_reveal_count = context.parameters.threshold
+
+    @classmethod
+    def resume_attempt(
+        cls, task: AuthorizedTask, setup: AttemptSetup, progress: AttemptProgress, now: float
+    ) -> Self:
+        """Continue an earlier leader's attempt. Sites repeat the answers that `progress` lacks."""
+        context = TaskContext(setup.descriptor, task, setup.roster)
+        attempt = cls(context, setup.descriptor, setup.encoded_layout, now)
+        attempt._abandoned = set(progress.abandoned_positions)
+        attempt._start_uploads(setup, now)
+        attempt._uploads.restore_sum(progress.part_sums, progress.self_mask_bundles)
+        if progress.statement is None:
+            attempt._admit_uploads(now)
+        else:
+            attempt._request_confirmations(progress.statement, now)
+        attempt._mark_stored()
+        return attempt
+
+    @property
+    def needs_checkpoint(self) -> bool:
+        """Whether the current step's requests depend on a set that no checkpoint holds."""
+        return self.step in (Step.UPLOAD, Step.CONFIRM) and self.step is not self._stored_step
+
+    @property
+    def has_unstored_uploads(self) -> bool:
+        return len(self._uploads.bundles) > len(self._stored_positions)
+
+    def take_progress(self) -> AttemptProgress | None:
+        """The caller commits the result before it sends any further request."""
+        if self.setup is None:
+            return None
+        self._mark_stored()
+        return AttemptProgress(
+            part_sums=self._uploads.encode_part_sums(),
+            self_mask_bundles=dict(self._uploads.bundles),
+            abandoned_positions=sorted(self._abandoned),
+            statement=self._opening.statement if self._opening else None,
+        )
+
+    def _mark_stored(self) -> None:
+        self.due_positions |= self._uploads.bundles.keys() - self._stored_positions
+        self._stored_positions = set(self._uploads.bundles)
+        self._stored_step = self.step
 
     def list_awaited(self) -> Collection[int]:
         return self._uploads.transfers.keys() if self.step is Step.UPLOAD else self._awaited
@@ -142,6 +186,11 @@ class TaskAttempt:
         self._uploads.discard_group(position)
 
     def build_requests(self, position: int) -> list[LeaderMessage]:
+        requests = self._build_step_requests(position)
+        is_stored = position in self._stored_positions
+        return [UploadReceipt(self.context.digest), *requests] if is_stored else requests
+
+    def _build_step_requests(self, position: int) -> list[LeaderMessage]:
         if position not in self.list_awaited():
             return []
         context, run = self.context, self.context.digest
@@ -247,27 +296,45 @@ class TaskAttempt:
         return None
 
     def _close_shares(self, now: float) -> Abort | None:
-        self._participants = self._select_answering_groups()
-        if set_error := self.context.find_survivor_error(self._participants):
+        context, participants = self.context, self._select_answering_groups()
+        if set_error := context.find_survivor_error(participants):
             return Abort(f"too few sites shared their keys: {set_error}")
-        groups: dict[int, list[int]] = defaultdict(list)
-        for position, answer in sorted(self._answers.items()):
-            if self._participants[position] and isinstance(answer, SharesAnswer):
-                self._mask_key_bundles[position] = answer.bundle
-                groups[self.context.group_labels[position]].append(position)
-        self._uploads = UploadSum(self.context, self._data_size, groups.values())
-        if (context := self.context).policy.is_private:
+        bundles = {
+            position: answer.bundle
+            for position, answer in sorted(self._answers.items())
+            if participants[position] and isinstance(answer, SharesAnswer)
+        }
+        if context.policy.is_private:
             self.spending = SpendingRecord(
                 job=context.request.job,
                 attempt=context.descriptor.attempt,
                 rho=get_upload_rho(context.policy),
-                sites=pack_indexes(context.sample[item] for item in self._mask_key_bundles),
+                sites=pack_indexes(context.sample[item] for item in bundles),
                 task_run=context.digest,
                 task_id=context.request.task_id,
             )
-        self._enter_step(Step.UPLOAD, (), now)
+        setup = AttemptSetup(
+            descriptor=self._descriptor,
+            roster=context.roster,
+            encoded_layout=self._encoded_layout,
+            key_table=self._key_table,
+            key_holders=pack_flags(self._key_holders),
+            mask_key_bundles=bundles,
+        )
+        self._start_uploads(setup, now)
         self._admit_uploads(now)
         return None
+
+    def _start_uploads(self, setup: AttemptSetup, now: float) -> None:
+        self.setup = setup
+        self._key_table = setup.key_table
+        self._key_holders = self.context.unpack(setup.key_holders)
+        self._participants = self._create_flags(setup.mask_key_bundles)
+        groups: dict[int, list[int]] = defaultdict(list)
+        for position in setup.mask_key_bundles:
+            groups[self.context.group_labels[position]].append(position)
+        self._uploads = UploadSum(self.context, self._data_size, groups.values())
+        self._enter_step(Step.UPLOAD, (), now)
 
     def _admit_uploads(self, now: float) -> None:
         while positions := self._uploads.admit_groups(now):
@@ -286,19 +353,22 @@ class TaskAttempt:
             context.descriptor.layout_digest,
             pack_flags(survivors),
         )
+        self._request_confirmations(statement, now)
+        return None
+
+    def _request_confirmations(self, statement: Statement, now: float) -> None:
+        if (setup := self.setup) is None:
+            raise LookupError(f"no setup exists in step {self.step}")
         key_shares, self_mask_shares = (
             ShareTable(encode_share_table(list(bundles.values())), list(bundles))
-            for bundles in (self._mask_key_bundles, self._uploads.bundles)
+            for bundles in (setup.mask_key_bundles, self._uploads.bundles)
         )
-        self._mask_key_bundles.clear()
-        self._uploads.bundles.clear()
         participants = list_positions(self._participants)
         tables = RevealTables(
-            context.size, key_shares, [self_mask_shares], SELF_MASK_KIND, participants
+            self.context.size, key_shares, [self_mask_shares], SELF_MASK_KIND, participants
         )
         self._opening = _Opening(statement, tables)
         self._enter_step(Step.CONFIRM, self._list_members(), now)
-        return None
 
     def _list_member_answers(self) -> list[tuple[int, RunAnswer]]:
         """Return each answer with its member index."""

@@ -7,9 +7,10 @@
 3. The most common layout becomes that of the sum, and the sites that have it are the sample of an
    *attempt*, which `attempt.py` runs. If that aborts, the next one omits the sites at fault.
 
-The ledger holds only the request and the outcome. A new leader starts again at step 1, and sites
-answer from the values that they have kept. A second sum is as safe as the first: it is another
-union of complete groups, or the authority has accepted disclosure.
+From its first request for an upload on, an attempt has checkpoints, from which a new leader resumes
+it. Before that, a new leader starts at step 1, and sites answer from the values that they have
+kept. A second sum is as safe as the first: it is another union of complete groups, or the authority
+has accepted disclosure.
 """
 
 import functools
@@ -23,7 +24,8 @@ from secagg.protocol.membership import Policy, Roster
 from secagg.protocol.parameters import MAX_SAMPLE_SIZE
 from secagg.protocol.privacy.account import SpendingAccount
 from secagg.protocol.privacy.spending import MAX_CHARGED_ABORT_COUNT, SpendingRecord
-from secagg.protocol.tasks.attempt import Abort, TaskAttempt
+from secagg.protocol.tasks.attempt import TaskAttempt
+from secagg.protocol.tasks.checkpoint import Abort, TaskCheckpoint, TaskProgress
 from secagg.protocol.tasks.context import TaskContext, TaskDescriptor, derive_task_policy
 from secagg.protocol.tasks.failures import describe_failure, find_sample_error
 from secagg.protocol.tasks.groups import (
@@ -51,11 +53,10 @@ from secagg.protocol.tasks.request import OpenTask
 from secagg.protocol.wire import compute_digest, encode, pack_indexes
 
 MAX_ABORT_COUNT = 8
-"""For each leader."""
 _DECLINE_SECONDS = 1.0
 """Another process of a site that has declined, for other jobs, may accept within this time."""
 _RECONNECTION_SECONDS = 60.0
-"""After an outage, sites connect with a backoff. An earlier leader's task does not fail before."""
+"""After an outage, sites connect with a backoff. An earlier leader's task awaits them this long."""
 _ISOLATION_PART_COUNT = 5
 _FIRST_ISOLATING_FAILURE = 2
 """A first corrupt sum may be an accident that does not repeat."""
@@ -75,8 +76,9 @@ class TaskOutcome:
 class TaskLeader:
     """Takes one task from its invitation to its outcome, in one or more attempts.
 
-    Sites are identified by roster index. After each call, the caller commits the result of
-    `charge_attempt`, and then sends that of `build_requests` to each site of `take_due_sites`.
+    Sites are identified by roster index. After each call, the caller commits the results of
+    `charge_attempt` and `take_checkpoint`, and then sends that of `build_requests` to each site of
+    `take_due_sites`.
     """
 
     def __init__(
@@ -101,6 +103,7 @@ class TaskLeader:
         self._started_at = self._accepted_at = now
         self._failure_deadline = math.inf
         seconds = min(_RECONNECTION_SECONDS, self._request.timeout_seconds)
+        seconds = max(seconds, answer_timeout_seconds)
         self._reconnection_deadline = now + seconds if is_inherited else -math.inf
         self._spending = spending or SpendingAccount()
         self._due_sites: set[int] = set()
@@ -118,8 +121,45 @@ class TaskLeader:
         self._awaited: list[int] = []
         self._exclusions: dict[int, TaskExclusion] = {}
         """Of the latest selection."""
+        self._stored_abort_count = 0
         self._roster_digest = b""
         self.set_roster(roster, roster_digest)
+
+    def restore_checkpoint(self, checkpoint: TaskCheckpoint, now: float) -> None:
+        """Call this before the first `plan_step`."""
+        progress, setup = checkpoint
+        self.aborts = list(progress.aborts)
+        self._stored_abort_count = len(self.aborts)
+        self._failures = dict(progress.failures)
+        self._exclusions = dict(progress.exclusions)
+        if setup is not None and progress.attempt is not None:
+            task = self.open_task.task
+            self.attempt = TaskAttempt.resume_attempt(task, setup, progress.attempt, now)
+            self._sum_layout = self._valid_layouts[setup.encoded_layout] = setup.encoded_layout
+            self._layouts = dict.fromkeys(self.attempt.context.sample, setup.encoded_layout)
+
+    def take_checkpoint(self, *, includes_new_uploads: bool) -> TaskCheckpoint | None:
+        """Return what must be committed before the next request is sent, if anything.
+
+        That includes an abort: sites leave an attempt for its successor, so none may resume it.
+        """
+        attempt = self.attempt
+        if not (
+            len(self.aborts) > self._stored_abort_count
+            or (attempt and attempt.needs_checkpoint)
+            or (attempt and attempt.has_unstored_uploads and includes_new_uploads)
+        ):
+            return None
+        self._stored_abort_count = len(self.aborts)
+        progress = TaskProgress(
+            task_id=self._request.task_id,
+            epoch=self._epoch,
+            aborts=list(self.aborts),
+            failures=dict(self._failures),
+            exclusions=dict(self._exclusions),
+            attempt=attempt.take_progress() if attempt else None,
+        )
+        return TaskCheckpoint(progress, attempt.setup if attempt else None)
 
     def set_roster(self, roster: Roster, roster_digest: bytes) -> None:
         """An open attempt keeps its roster."""
@@ -165,6 +205,8 @@ class TaskLeader:
             case TaskAcceptance():
                 if index not in self._accepted:
                     self._accepted_at = now
+                    if self.attempt is not None and index in self.attempt.context.position_by_index:
+                        self.attempt.progress_at = now  # It was resumed without this site.
                 self._accepted.add(index)
                 self._due_sites.add(index)
             case TaskWithdrawal():
@@ -236,10 +278,12 @@ class TaskLeader:
             if position not in attempt.list_awaited():  # Its group has just been discarded.
                 continue
             index = attempt.context.sample[position]
+            if index not in self._accepted and now < self._reconnection_deadline:
+                continue
             deadline = attempt.progress_at + self._answer_timeout_seconds
             if (started_at := attempt.get_large_upload_start(position)) is not None:
                 deadline = max(deadline, started_at + self._request.timeout_seconds)
-            if index not in present_sites:
+            if index not in present_sites or index not in self._accepted:
                 attempt.abandon_site(position)
                 self._exclusions[index] = TaskExclusion.NOT_CONNECTED
             elif now > deadline:

@@ -66,6 +66,12 @@ class PartAnswer(Message, frozen=True):
     """With the last part: the bundle of the self-mask secret, then the upload's digest."""
 
 
+class UploadReceipt(Message, frozen=True):
+    """A majority of replicas has stored the uploads of the site's group. It needs no answer."""
+
+    run: Digest
+
+
 class TaskWithdrawal(Message, frozen=True):
     """The site takes no further part in the task."""
 
@@ -82,5 +88,7 @@ class TaskDismissal(Message, frozen=True):
 
 RunRequest = SharesRequest | MemberKeys | PartRequest | ConfirmRequest | RevealRequest
 RunAnswer = KeysAnswer | SharesAnswer | PartAnswer | Confirmation | RevealAnswer
-LeaderMessage = TaskInvitation | ComputeRequest | TaskKeysRequest | RunRequest | TaskDismissal
+LeaderMessage = (
+    TaskInvitation | ComputeRequest | TaskKeysRequest | RunRequest | UploadReceipt | TaskDismissal
+)
 TaskAnswer = TaskAcceptance | LayoutAnswer | RunAnswer | TaskWithdrawal

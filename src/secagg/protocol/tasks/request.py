@@ -39,7 +39,7 @@ MIN_SCHEDULED_TIMEOUT_SECONDS = 120.0
 """The leader chooses the timeout of a scheduled evaluation, but sites accept no shorter one."""
 EVALUATION_NAME = "evaluate"
 FILE_ATTEMPT = MAX_ATTEMPT
-"""The `BlobRef.attempt` of a file that was uploaded for a task. No round reaches it."""
+"""The `BlobRef.attempt` of a task's uploaded files and checkpoints. No round reaches it."""
 TASK_ID_BYTES = 16
 _TIME_BYTES = 6
 _NAME_PATTERN = "[A-Za-z][A-Za-z0-9_.-]{0,63}"
@@ -155,11 +155,17 @@ class AuthorizedTask(Document, frozen=True, omit_defaults=True):
         return decode(self.encoded_request, TaskRequest)
 
 
-class OpenTask(Document, frozen=True):
-    """All that the replicated state holds of a task. Its attempts exist only in memory."""
+class OpenTask(Document, frozen=True, omit_defaults=True):
+    """All that the replicated state holds of a task."""
 
     task: AuthorizedTask
     opened_at: float
+    progress: BlobRef | None = None
+    setup: BlobRef | None = None
+    """These two are the latest `TaskCheckpoint`."""
+
+    def list_checkpoint_blobs(self) -> list[BlobRef]:
+        return [blob for blob in (self.progress, self.setup) if blob]
 
     @property
     def task_id(self) -> bytes:

@@ -9,7 +9,7 @@ from secagg.errors import ConfigurationError
 from secagg.protocol.jobs import describe_unknown_job
 from secagg.protocol.membership import Policy
 from secagg.protocol.operations import AuditRecord
-from secagg.protocol.privacy.spending import MAX_CHARGED_ABORT_COUNT
+from secagg.protocol.privacy.spending import MAX_CHARGED_ABORT_COUNT, SpendingRecord
 from secagg.protocol.rounds.state import ClusterState, get_audit_key
 from secagg.protocol.rounds.state_size import describe_oversized_change
 from secagg.protocol.rounds.transitions import Proposal
@@ -45,6 +45,15 @@ def open_task(state: ClusterState, task: AuthorizedTask, now: float) -> Proposal
     if refusal := describe_oversized_change(state, changed):
         raise ConfigurationError(refusal)
     return Proposal(changed)
+
+
+def record_checkpoint(
+    state: ClusterState, changed: OpenTask, spending: SpendingRecord | None
+) -> Proposal:
+    """One entry holds an attempt's charge and its setup, so no failover wastes the charge."""
+    open_tasks = (changed if item.task_id == changed.task_id else item for item in state.open_tasks)
+    records = {spending.key: encode(spending)} if spending else {}
+    return Proposal(replace(state, open_tasks=tuple(open_tasks)), records=records)
 
 
 def close_task(

@@ -55,6 +55,17 @@ class UploadSum:
         self._waiting_groups = deque(groups)
         self._open_groups: set[_GroupSum] = set()
 
+    def encode_part_sums(self) -> list[bytes]:
+        return [item.to_bytes(-(-item.bit_length() // 8), "little") for item in self.part_sums]
+
+    def restore_sum(self, part_sums: list[bytes], bundles: dict[int, bytes]) -> None:
+        """Start from an earlier leader's sum. Call this before `admit_groups`."""
+        self.part_sums = [int.from_bytes(data, "little") for data in part_sums]
+        self.bundles = dict(bundles)
+        self._waiting_groups = deque(
+            group for group in self._waiting_groups if group[0] not in bundles
+        )
+
     @property
     def has_one_part(self) -> bool:
         return len(self._part_sizes) == 1

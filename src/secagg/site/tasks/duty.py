@@ -43,6 +43,7 @@ from secagg.protocol.tasks.messages import (
     TaskInvitation,
     TaskKeysRequest,
     TaskWithdrawal,
+    UploadReceipt,
 )
 from secagg.protocol.tasks.participant import TaskParticipant
 from secagg.protocol.tasks.privacy import ClippedValues, clip_values
@@ -109,6 +110,7 @@ class TaskDuty:
         self._withdrawal: TaskWithdrawal | None = None
         self._joined_descriptors: list[bytes] = []
         self._participant: TaskParticipant | None = None
+        self._receipt: UploadReceipt | None = None
         self._charged_runs: set[bytes] = set()
         """The attempts whose private uploads the site's budget has counted."""
         self._recorded_events: set[str] = set()
@@ -151,6 +153,9 @@ class TaskDuty:
         if isinstance(request, TaskDismissal):
             self._log_dismissal(request)
             raise _DeclinedTaskError(request.reason)
+        if isinstance(request, UploadReceipt):
+            self._log_receipt(request)
+            return None
         if isinstance(request, ComputeRequest):
             self.values = self.values or await self._compute_values(task)
             return LayoutAnswer(encode(self.values.layout))
@@ -163,6 +168,12 @@ class TaskDuty:
         if self._participant is None:
             raise ProtocolError("a request precedes the keys of its attempt")
         return await self._answer_in_attempt(self._participant, request)
+
+    def _log_receipt(self, receipt: UploadReceipt) -> None:
+        is_current = self._participant and self._participant.context.digest == receipt.run
+        if is_current and receipt != self._receipt:
+            self._receipt = receipt
+            logger.info("task %s (%s): upload stored", self.name, self.task_id.hex())
 
     def _log_dismissal(self, dismissal: TaskDismissal) -> None:
         cause: str = dismissal.reason
