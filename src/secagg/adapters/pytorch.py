@@ -6,10 +6,11 @@ are saved in the site's directory after each call. Frozen tensors are loaded onl
 differs from them, and are neither copied nor returned.
 """
 
+import contextlib
 import json
 import os
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -64,19 +65,21 @@ def create_trainer(
         tensors = {name: _view_as_tensor(array) for name, array in model.items()}
         frozen.set_expected_values({name: model[name] for name in context.frozen_names}, tensors)
         model = {name: array for name, array in model.items() if name not in context.frozen_names}
-        load_tensors(module, tensors, exclude, frozen.list_equal_names(module.state_dict()))
-        start = state.begin_call(context, has_failed=has_failed)
+        with _use_training_mode(module):
+            load_tensors(module, tensors, exclude, frozen.list_equal_names(module.state_dict()))
+            start = state.begin_call(context, has_failed=has_failed)
         with guard.monitor_call(get_call_outcome(context)):
             sample_count, metrics = _unpack_fit_result(fit(module, context))
-            entries = ModuleEntries(module, exclude)
-            entries.validate_model(tensors)
-            frozen.require_unchanged_values(entries.state)
-            # The copy lets the caller use `module` while the site uploads.
-            for name in model:
-                tensors[name].copy_(entries.federated[name].detach())
-            if entries.excluded:
-                require_finite_model(model)
-                state.save_result(start, entries.excluded)
+            with _use_training_mode(module):
+                entries = ModuleEntries(module, exclude)
+                entries.validate_model(tensors)
+                frozen.require_unchanged_values(entries.state)
+                # The copy lets the caller use `module` while the site uploads.
+                for name in model:
+                    tensors[name].copy_(entries.federated[name].detach())
+                if entries.excluded:
+                    require_finite_model(model)
+                    state.save_result(start, entries.excluded)
         return TrainResult(model, sample_count, metrics)
 
     return train
@@ -98,9 +101,10 @@ def create_evaluator(
 
     def evaluate_model(model: dict[str, NDArray[Any]], context: TrainContext) -> Mapping[str, Any]:
         tensors = {name: _view_as_tensor(array) for name, array in model.items()}
-        load_tensors(module, tensors, exclude)
-        if exclude:
-            state.load_state(context)
+        with _use_training_mode(module):
+            load_tensors(module, tensors, exclude)
+            if exclude:
+                state.load_state(context)
         module.eval()
         with torch.no_grad():
             return evaluate(module, context)
@@ -120,11 +124,12 @@ def save_model(
     The file marks as frozen the entries that match a glob pattern of `frozen`, or by default the
     parameters with `requires_grad=False`.
     """
-    entries = ModuleEntries(module, exclude)
-    tensors = {
-        name: entries.federated[name].to("cpu").clone(memory_format=torch.contiguous_format)
-        for name, *_ in entries.federated_groups
-    }
+    with _use_training_mode(module):
+        entries = ModuleEntries(module, exclude)
+        tensors = {
+            name: entries.federated[name].to("cpu").clone(memory_format=torch.contiguous_format)
+            for name, *_ in entries.federated_groups
+        }
     frozen_names = select_frozen_names(module, entries, frozen)
     with open_replacement(Path(path)) as file:
         file.write(save(tensors, {FROZEN_NAMES_KEY: json.dumps(sorted(frozen_names))}))
@@ -143,11 +148,31 @@ def load_model(
     With a site's `TrainContext.data_directory`, also load the excluded entries that it trained.
     If that is `data/trainer` and other jobs have saved entries too, `job` must name the model's.
     """
-    load_tensors(module, load_file(os.fspath(path)), exclude)
-    if data_directory is not None:
-        directory = _select_state_directory(Path(data_directory), job)
-        if ExcludedState(module, exclude).restore_entries(directory) is None:
-            raise ConfigurationError(f"data_directory={directory} holds no {PYTORCH_STATE_NAME}")
+    with _use_training_mode(module):
+        load_tensors(module, load_file(os.fspath(path)), exclude)
+        if data_directory is not None:
+            directory = _select_state_directory(Path(data_directory), job)
+            if ExcludedState(module, exclude).restore_entries(directory) is None:
+                raise ConfigurationError(
+                    f"data_directory={directory} holds no {PYTORCH_STATE_NAME}"
+                )
+
+
+@contextlib.contextmanager
+def _use_training_mode(module: torch.nn.Module) -> Iterator[None]:
+    """Entries are loaded and read in training mode. Each submodule then gets its own mode back.
+
+    A layer may derive values when it enters evaluation mode, as one that merges LoRA weights does.
+    """
+    modes = [(item, getattr(item, "training", True)) for item in module.modules()]
+    try:
+        if not all(mode for _, mode in modes):
+            module.train()
+        yield
+    finally:
+        for item, mode in modes:  # `train` sets the children too, and parents come first.
+            if getattr(item, "training", True) != mode:
+                item.train(mode)
 
 
 def _select_state_directory(directory: Path, job: str | None) -> Path:
