@@ -20,6 +20,7 @@ from pathlib import Path
 
 import msgspec
 
+from secagg.configuration import get_job_directory, list_stored_jobs
 from secagg.errors import ConfigurationError
 from secagg.site.trainer_state import DIGEST_BYTES, STATE_FILE_NAMES
 from secagg.site.training import TRAINER_DIRECTORY_NAME
@@ -33,6 +34,7 @@ MIN_GENERATION_COUNT = 4
 """These are retained even above `MAX_TOTAL_BYTES`, unless the disk is nearly full."""
 _FREE_SPACE_FACTOR = 2
 """The disk must have room for this many further copies of the state."""
+_METADATA_BYTES = 2**18
 _FORMAT_VERSION = 1
 _RECORD_NAME = "generation.json"
 _STAGING_NAME = "staging"
@@ -155,9 +157,10 @@ class StateGenerations:
         return replaced_generation
 
     def install_generation(self, generation: Generation | None) -> None:
+        paths = list_state_files(generation.path) if generation else []
+        # After the listing, because `release_disk_space` does not take the job's lock.
         if generation is not None and not generation.path.is_dir():
             raise ConfigurationError(f"{generation.path} was deleted")
-        paths = list_state_files(generation.path) if generation else []
         with self._stage_files(paths, is_copy=True) as staged_paths:
             for path in list_state_files(self.trainer_directory):
                 if path.name not in staged_paths:
@@ -224,7 +227,7 @@ class StateGenerations:
         if not generations or not self.is_current(generations[-1]):
             create_directory(self.directory)
             if (staging_path := self.directory / _STAGING_NAME).exists():
-                self._delete_directory(staging_path)
+                self.delete_directory(staging_path)
             if deletes_others:  # It makes room first, because the following steps may need it.
                 self._delete_excess_generations(generations, _measure_size(self.trainer_directory))
             staging_path.mkdir()
@@ -239,7 +242,13 @@ class StateGenerations:
             sync_directory(self.directory)
         return generations[-1]
 
-    def _delete_directory(self, path: Path) -> None:
+    def prepare_next_save(self) -> None:
+        """Make room for a state of the current size, which a commit could do only afterwards."""
+        if size := _measure_size(self.trainer_directory):
+            with contextlib.suppress(OSError):
+                release_disk_space(self.directory.parent, size + _METADATA_BYTES)
+
+    def delete_directory(self, path: Path) -> None:
         """After the rename, neither a crash nor another user's files leave a partial generation."""
         path.rename(self.directory / f"{_DELETED_PREFIX}{secrets.token_hex(8)}")
         for deleted_path in self.directory.glob(f"{_DELETED_PREFIX}*"):
@@ -255,5 +264,36 @@ class StateGenerations:
         ):
             index = select_expendable_index([generation.number for generation in generations])
             with contextlib.suppress(OSError):  # A damaged directory cannot even be renamed.
-                self._delete_directory(generations.pop(index).path)
+                self.delete_directory(generations.pop(index).path)
             del sizes[index]
+
+
+def release_disk_space(job_directory: Path, required_size: int) -> None:
+    """Delete generations of any job of this site, until `required_size` bytes are free.
+
+    Each job's newest one stays, which a rejected call returns to. If the others would not
+    suffice, all stay.
+    """
+    if (missing_size := required_size - shutil.disk_usage(job_directory).free) <= 0:
+        return
+    is_default = job_directory.parent.name != "jobs"
+    data_directory = job_directory if is_default else job_directory.parents[1]
+    paths = {get_job_directory(data_directory, job) for job in list_stored_jobs(data_directory)}
+    device = job_directory.stat().st_dev
+    sizes: dict[StateGenerations, dict[Generation, int]] = {}
+    for store in map(StateGenerations, sorted(paths | {job_directory})):
+        if (generations := store.list_generations()) and store.directory.stat().st_dev == device:
+            sizes[store] = {item: _measure_size(item.path) for item in generations}
+
+    def sum_deletable_sizes(store: StateGenerations) -> int:
+        return sum(list(sizes[store].values())[:-1])
+
+    if sum(map(sum_deletable_sizes, sizes)) < missing_size:
+        return
+    while missing_size > 0:
+        store = max(sizes, key=sum_deletable_sizes)
+        generations = list(sizes[store])
+        generation = generations[select_expendable_index([item.number for item in generations])]
+        missing_size -= sizes[store].pop(generation)
+        with contextlib.suppress(OSError):
+            store.delete_directory(generation.path)

@@ -114,6 +114,7 @@ class StateStore:
             if self._has_succeeded:
                 self._commit_pending_files()  # A thread may save after its call has returned.
             has_failed = not self._has_succeeded
+            self.generations.prepare_next_save()
             clear_marker(self._directory)
             with contextlib.suppress(OSError):  # Only a trainer that saves needs the directory.
                 create_directory(self._pending_directory)
