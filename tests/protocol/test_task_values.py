@@ -144,6 +144,9 @@ def test_largest_result_has_each_value_right():
         pytest.param({"x": "731"}, "'x' has type str", id="text"),
         pytest.param({"x": [731, None]}, "missing values", id="none"),
         pytest.param({"x": np.ma.array([731, 1], mask=[1, 0])}, "missing values", id="masked"),
+        pytest.param(
+            {"x": [(np.ma.array([731, 1], mask=[1, 0]),)]}, "missing values", id="masked_row"
+        ),
         pytest.param({"x": [[731], [1, 2]]}, "rectangular", id="ragged"),
         pytest.param({"x": 731j}, "real number", id="complex"),
         pytest.param({"x": np.timedelta64(731, "s")}, "real number", id="duration"),

@@ -32,6 +32,7 @@ CONTEXT = TrainContext("site", 0, 0.0)
         ({"weight": np.array([731, 1j])}, "dtype complex128"),
         ({"weight": ["731", "1"]}, "dtype <U3"),
         ({"weight": [[731], [1, 2]]}, "does not convert"),
+        ({"weight": np.ma.array([731.0, 1], mask=[1, 0])}, "has masked values"),
         ({"weight": None}, "shape"),
         ({"counter": np.array([731, 1])}, "values that are not uint8"),
         ({"counter": np.array([-1, 1])}, "values that are not uint8"),

@@ -217,11 +217,21 @@ def has_labels(value: Any, depth: int = 0) -> bool:
     return any(list(axis) != list(range(len(axis))) for axis in axes)
 
 
+def has_masked_values(value: Any, depth: int = 0) -> bool:
+    """`np.asarray` drops the mask of an array, and of each array in a list."""
+    if isinstance(value, list | tuple):
+        items = (item for item in value if not isinstance(item, int | float | np.generic))
+        return depth < _MAX_DIMENSION_COUNT and any(
+            has_masked_values(item, depth + 1) for item in items
+        )
+    return bool(np.ma.is_masked(value))
+
+
 def _convert_numbers(value: Any) -> NDArray[Any]:
     if hasattr(value, "detach"):  # A PyTorch tensor. NumPy lacks some of its dtypes.
         value = value.detach().cpu()
         value = value.double() if value.is_floating_point() else value
-    if np.ma.is_masked(value):
+    if has_masked_values(value):
         raise ValueError("masked values")
     array = np.asarray(value)
     if array.dtype.kind in "biu":

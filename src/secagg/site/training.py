@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from secagg.errors import SecaggError
 from secagg.protocol.kernel import subtract_values
 from secagg.protocol.messages import WithdrawalReason
-from secagg.protocol.task_values import has_labels
+from secagg.protocol.task_values import has_labels, has_masked_values
 from secagg.protocol.vector.measurement import measure_tensor
 from secagg.protocol.vector.model import DTYPE_NAMES, Model, Segment, Tensor
 from secagg.protocol.vector.update import MAX_SAMPLE_COUNT, Update
@@ -164,6 +164,11 @@ def _select_numeric_metrics(metrics: object) -> dict[str, float]:
 
 
 def refuse_labels(name: str, trained: object) -> None:
+    """Refuse what a conversion to a plain array would silently drop: a mask, or labels."""
+    if has_masked_values(trained):
+        raise InvalidResultError(
+            f"tensor {name!r} has masked values; replace them, as with `array.filled(VALUE)`"
+        )
     if has_labels(trained):
         raise InvalidResultError(
             f"tensor {name!r} has labels, but is averaged by position; return its values in "
