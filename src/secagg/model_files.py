@@ -18,7 +18,7 @@ from numpy.typing import ArrayLike, NDArray
 from secagg.configuration import read_text_file
 from secagg.errors import ConfigurationError, ProtocolError
 from secagg.protocol.vector.model import DTYPE_NAMES, Model
-from secagg.storage.files import open_replacement
+from secagg.storage.output_files import open_replacement
 
 _INDEX_PATTERN = "*.safetensors.index*.json"
 """A variant, such as fp16, has its name before the last suffix."""

@@ -254,3 +254,31 @@ def test_follower_survives_local_faults_and_warns_once(federation, replicas, tmp
     asyncio.run(follow_and_inject_faults())
 
     assert path.read_bytes() == b"second"
+
+
+def test_follower_survives_a_log_that_it_cannot_write(federation, replicas, tmp_path):
+    path, events = tmp_path / "model", asyncio.Queue()
+
+    def report_to_full_disk(value):
+        events.put_nowait(value)
+        raise_disk_error()
+
+    async def follow_through_full_disk():
+        reporters = [report_to_full_disk] * 3
+        follower = asyncio.create_task(
+            follow_model(
+                lambda: ClusterClient(federation.path), path, "production", 0.01, *reporters
+            )
+        )
+        async with serve_replicas(replicas), asyncio.timeout(60):
+            with pytest.MonkeyPatch.context() as patch:
+                patch.setattr("os.fsync", raise_disk_error)
+                assert "No space left" in await events.get()
+            await asyncio.sleep(0)
+            assert not follower.done()
+            assert (await events.get()).version == 1
+            follower.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await follower
+
+    asyncio.run(follow_through_full_disk())

@@ -38,7 +38,7 @@ from secagg.site.training import (
     Trainer,
     TrainResult,
 )
-from secagg.storage.files import open_replacement
+from secagg.storage.output_files import open_replacement
 
 ModuleT = TypeVar("ModuleT", bound=torch.nn.Module)
 FitResult = int | tuple[int, Mapping[str, float]]

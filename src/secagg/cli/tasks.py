@@ -148,7 +148,7 @@ def _report_result(result: "TaskResult", output: Path | None, as_json: bool) -> 
     import json
 
     from secagg.administration.queries.tasks import format_task_id
-    from secagg.storage.files import open_replacement
+    from secagg.storage.output_files import open_replacement
 
     arrays, deviations = result.sums, result.noise_deviations
     document = _describe_record(result.record) | {

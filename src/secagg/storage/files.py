@@ -4,14 +4,11 @@ import contextlib
 import ctypes
 import fcntl
 import os
-import secrets
-import shutil
 import stat
 import struct
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO
 
 from secagg.errors import ConfigurationError
 from secagg.protocol.wire import BytesLike, compute_digest
@@ -125,41 +122,18 @@ def write_durably(path: Path, data: BytesLike, mode: int = 0o600) -> None:
     sync_directory(path.parent)
 
 
-@contextlib.contextmanager
-def open_replacement(path: Path) -> Iterator[BinaryIO]:
-    """Like `open(path, "wb")`, but `path` changes atomically and durably when the block ends.
+def get_inherited_mode(path: Path, mode: int) -> int:
+    """Give the group class the owner's bits if the directory is set up for several writers.
 
-    A new file follows the umask. An existing one keeps its permissions, and its owner if possible.
+    That takes a default access control list or the setgid bit, and write permission for that class.
     """
-    path = Path(os.path.realpath(path))
-    previous = path.stat() if path.exists() else None
-    temporary_path = path.with_name(f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}")
-    flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
-    descriptor = os.open(temporary_path, flags, 0o600 if previous else 0o666)
-    try:
-        with open(descriptor, "wb") as file:
-            if previous:
-                _copy_permissions(path, previous, temporary_path)
-            yield file
-            file.flush()
-            os.fsync(descriptor)
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
-    sync_directory(path.parent)
-
-
-def _copy_permissions(source: Path, status: os.stat_result, target: Path) -> None:
-    for user_id, group_id in ((-1, status.st_gid), (status.st_uid, -1)):
-        with contextlib.suppress(OSError):
-            os.chown(target, user_id, group_id)
-    with contextlib.suppress(OSError):  # The list that it has inherited from its directory.
-        os.removexattr(target, "system.posix_acl_access")
-    with contextlib.suppress(FileNotFoundError):
-        if target.stat().st_gid == status.st_gid:
-            shutil.copystat(source, target)  # This includes the access control list.
-        else:  # The bits of the group would apply to other users.
-            target.chmod(stat.S_IMODE(status.st_mode) & ~stat.S_IRWXG)
+    directory = next(parent for parent in path.absolute().parents if parent.exists())
+    directory_mode = directory.stat().st_mode
+    is_inherited = bool(directory_mode & stat.S_ISGID)
+    with contextlib.suppress(OSError):
+        is_inherited |= "system.posix_acl_default" in os.listxattr(directory)
+    is_shared = is_inherited and directory_mode & stat.S_IWGRP
+    return mode | (mode & stat.S_IRWXU) >> 3 if is_shared else mode
 
 
 def write_state_file(path: Path, data: bytes, mode: int = 0o600) -> None:

@@ -55,8 +55,8 @@ from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.storage_status import StorageStatus
 from secagg.protocol.tags import Tag, TagList, describe_unknown_tag, parse_tag_name
 from secagg.protocol.vector.model import MAX_HEADER_BYTES, Model, get_header_size
-from secagg.storage.files import open_replacement
 from secagg.storage.ledger.entry import Entry, EntryId, decode_entry
+from secagg.storage.output_files import open_replacement
 from secagg.transport.client import (
     MAX_RESPONSE_BYTES,
     POSITION_HEADER,

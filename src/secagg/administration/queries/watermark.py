@@ -18,6 +18,7 @@ from secagg.site.rounds.guard import open_guard, read_guard_state
 from secagg.storage.files import (
     CorruptFileError,
     create_directory,
+    get_inherited_mode,
     read_state_file,
     sync_directory,
     write_state_file,
@@ -88,10 +89,11 @@ class Watermark:
             return
         try:
             with preserve_owner(self.directory.data_directory):
-                create_directory(self.path.parent)
+                create_directory(self.path.parent, get_inherited_mode(self.path.parent, 0o700))
                 with self.path.with_suffix(".lock").open("a") as lock_file:
                     fcntl.flock(lock_file, fcntl.LOCK_EX)
-                    write_state_file(self.path, wire.encode(update(self._read_record())))
+                    data = wire.encode(update(self._read_record()))
+                    write_state_file(self.path, data, get_inherited_mode(self.path, 0o600))
         except OSError as error:
             raise WatermarkError(
                 f"cannot write {self.path}: {error.strerror}. {self.directory.data_directory} "

@@ -28,6 +28,7 @@ from secagg.storage.files import (
     CorruptFileError,
     acquire_lock,
     create_directory,
+    get_inherited_mode,
     read_state_file,
     write_state_file,
 )
@@ -107,7 +108,7 @@ class Guard:
 
     def _write_state(self, state: GuardState) -> None:
         """One step, so that a cancellation cannot leave the memory behind the file."""
-        write_state_file(self._path, encode(state))
+        write_state_file(self._path, encode(state), get_inherited_mode(self._path, 0o600))
         self.state = state
 
     async def join_run(self, context: RunContext, signed_incarnation: bytes = b"") -> None:
@@ -185,7 +186,7 @@ def read_guard_state(data_directory: Path, job: str = DEFAULT_JOB) -> GuardState
 def open_guard(data_directory: Path, job: str = DEFAULT_JOB) -> Iterator[Guard]:
     """Lock the job's directory: two processes could post two sets of keys for one run."""
     job_directory = get_job_directory(data_directory, job)
-    create_directory(job_directory)
+    create_directory(job_directory, get_inherited_mode(job_directory, 0o700))
     subject = "the site" if job == DEFAULT_JOB else f"the job {job} of the site"
     with (job_directory / "lock").open("wb") as file:
         acquire_lock(
