@@ -12,5 +12,11 @@
 
 The open parts were analyzed, and none was built. The [threat model](../docs/threat-model.md#with-a-dishonest-coordinator) states them.
 
+A site's restart does not reset its limit of two uploads, although only its memory counts them: it stores its claim of the task before the function runs, and a later process refuses that task (`test_restart_gives_the_coordinator_no_further_upload`).
+Since [LOSS-95](bug-loss-95-failover-restarts-task.md), an honest failover costs no second upload.
+
+For tasks alone, hiding the time needs each call to last its whole budget, and a late function to count as zeros. With the default timeout, a private sum would take at least 150 s instead of about 2 s, and the same crafted model would still read its bit in every round.
+A charge before the function runs would bound the number of such reads, but a task that fails for lack of sites would then cost budget. Neither was built.
+
 **Tests.** `test_coordinator_gets_at_most_two_uploads_for_one_task` in `tests/site/test_task_privacy_budget.py`. Its
 `test_coordinator_cannot_tell_a_timeout_from_a_result` is an expected failure.

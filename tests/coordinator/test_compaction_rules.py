@@ -40,7 +40,9 @@ def create_services(store, manifests):
     config = SimpleNamespace(name="a", replicas=replicas)
     peers = mock.Mock(config=config, majority_size=2, list_replicas=lambda: replicas)
     peers.client.request = mock.AsyncMock()
-    state = SimpleNamespace(job="default", head_manifest=manifests[-1], archived_groups=())
+    state = SimpleNamespace(
+        job="default", head_manifest=manifests[-1], archived_groups=(), open_tasks=()
+    )
     return SimpleNamespace(
         config=config,
         job_directory=store.directory.parent,
@@ -149,6 +151,27 @@ def test_disk_error_of_a_slow_rebuild_reaches_later_requests_until_it_expires(hi
             await models.open_model(manifests[1])
 
     asyncio.run(send_requests())
+
+
+def test_models_of_an_open_evaluation_are_rebuilt_once(history, monkeypatch):
+    store, manifests = history
+    compact_history(store, manifests)
+    monkeypatch.setattr("secagg.coordinator.models._REBUILD_WAIT_SECONDS", 3600)
+    services, evaluated = create_services(store, manifests), manifests[1:9]
+    task = SimpleNamespace(request=SimpleNamespace(models=evaluated))
+    services.follower.state.open_tasks = [SimpleNamespace(task=task)]
+
+    async def read_models():
+        models = ModelReader(services)
+        models.load_model = mock.AsyncMock(wraps=models.load_model)
+        for manifest in evaluated * 2:
+            await models.open_model(manifest)
+        assert models.load_model.await_count == len(evaluated)
+        services.follower.state.open_tasks = []
+        await models.open_model(manifests[9])
+        assert len(models._cache.list_digests(0)) == 4
+
+    asyncio.run(read_models())
 
 
 @pytest.mark.parametrize("failing_method", ["lock_blob", "write_known_blob"])

@@ -12,6 +12,7 @@ from secagg.protocol.privacy.account import SpendingAccount
 from secagg.protocol.privacy.clip_norms import parse_clip_norms
 from secagg.protocol.signatures import sign_payload
 from secagg.protocol.task_values import decode_sums, encode_values
+from secagg.protocol.tasks import participant
 from secagg.protocol.tasks.checkpoint import TaskCheckpoint
 from secagg.protocol.tasks.context import TaskContext, TaskDescriptor
 from secagg.protocol.tasks.groups import extend_groups
@@ -24,9 +25,10 @@ from secagg.protocol.tasks.messages import (
     TaskAnswer,
     TaskDismissal,
     TaskKeysRequest,
+    TaskWithdrawal,
     UploadReceipt,
 )
-from secagg.protocol.tasks.participant import TaskParticipant
+from secagg.protocol.tasks.participant import MaskingError, TaskParticipant
 from secagg.protocol.tasks.privacy import clip_values
 from secagg.protocol.tasks.records import TaskExclusion, TaskRecord, verify_task_evidence
 from secagg.protocol.tasks.request import AuthorizedTask, OpenTask, TaskPrivacy, TaskRequest
@@ -77,6 +79,12 @@ def assert_sums(sums, inputs):
     assert sums["counts"].tolist() == sum(item["counts"].astype(object) for item in inputs).tolist()
     sales = np.array([item["sales"] for item in inputs])
     assert (abs(sums["sales"] - sales.sum(axis=0)) <= 1e-9 * abs(sales).sum(axis=0)).all()
+
+
+def disable_mask_checks(monkeypatch):
+    """As if the site were dishonest, or had a defect that its own tests miss."""
+    monkeypatch.setattr(participant, "_verify_known_masks", lambda: None)
+    monkeypatch.setattr(TaskParticipant, "_verify_upload", lambda *arguments: None)
 
 
 class MemoryTask:
@@ -157,7 +165,10 @@ class MemoryTask:
             if index not in self.participants or self.participants[index].context is not context:
                 self.participants[index] = self.create_participant(context, index)
             return self.participants[index].answer_keys()
-        answer = self.participants[index].answer_request(request)
+        try:
+            answer = self.participants[index].answer_request(request)
+        except MaskingError:
+            return TaskWithdrawal(TaskExclusion.MASKING_FAILED)
         if isinstance(request, RevealRequest):
             self.statements_by_run.setdefault(request.run, set()).add(request.statement)
         return answer

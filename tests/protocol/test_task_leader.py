@@ -17,7 +17,7 @@ from secagg.protocol.tasks.masking import PART_BYTES
 from secagg.protocol.tasks.messages import LayoutAnswer, PartAnswer, TaskWithdrawal
 from secagg.protocol.tasks.records import TaskExclusion
 from secagg.protocol.wire import unpack_indexes
-from tests.protocol.memory_task import ANSWER_TIMEOUT_SECONDS, MemoryTask
+from tests.protocol.memory_task import ANSWER_TIMEOUT_SECONDS, MemoryTask, disable_mask_checks
 
 ANSWER_TYPES = [LayoutAnswer, KeysAnswer, SharesAnswer, PartAnswer, Confirmation, RevealAnswer]
 THREE_PART_VALUE_COUNT = 2 * PART_BYTES // 48 + 1
@@ -163,6 +163,7 @@ def test_site_that_always_masks_wrongly_is_isolated_and_never_published(monkeypa
         task.create_participant(task.create_context(range(12)), faulty_site)._values.data
     )
     monkeypatch.setattr(participant, "mask_data", mask_wrongly)
+    disable_mask_checks(monkeypatch)
 
     survivors = task.check_outcome(outcome := task.run())
 

@@ -20,14 +20,22 @@ from secagg.protocol.evaluation import (
 )
 from secagg.protocol.messages import RevealRequest
 from secagg.protocol.privacy.clip_norms import ClipNorm, parse_clip_norms
+from secagg.protocol.sharing.keys import MaskSeeds
+from secagg.protocol.sharing.shares import COMMITMENT_BYTES
 from secagg.protocol.task_values import decode_sums, encode_values
-from secagg.protocol.tasks import participant, privacy
+from secagg.protocol.tasks import masking, participant, privacy
 from secagg.protocol.tasks.context import TaskContext, derive_task_policy
 from secagg.protocol.tasks.messages import PartRequest
 from secagg.protocol.tasks.privacy import clip_values, decode_noisy_sums, encode_noisy_values
+from secagg.protocol.tasks.records import TaskExclusion
 from secagg.protocol.tasks.request import TaskModel
-from secagg.protocol.wire import create_blob_ref
-from tests.protocol.memory_task import MemoryTask, create_privacy, create_request
+from secagg.protocol.wire import create_blob_ref, unpack_indexes
+from tests.protocol.memory_task import (
+    MemoryTask,
+    create_privacy,
+    create_request,
+    disable_mask_checks,
+)
 
 VALUE_COUNT = 20_000
 MODELS = (TaskModel("1", 1, create_blob_ref(1, b"")),) * 2
@@ -216,27 +224,73 @@ def test_sample_needs_two_sites_outside_its_largest_organization():
         task.create_context(range(10))
 
 
-@pytest.mark.xfail(strict=True, reason="HANG-120: two attempts cannot isolate one of four groups")
-def test_site_that_masks_wrongly_does_not_fail_a_private_task(monkeypatch):
-    task, mask_data = MemoryTask(12, privacy=create_privacy("counts[3]=1")), participant.mask_data
+def return_zeros(function):
+    return lambda data, seeds: bytes(len(function(data, seeds)))
+
+
+def add_seed_size(function):
+    return lambda count, start, seeds: function(count, start, seeds) + len(seeds)
+
+
+def omit_subtracted_seeds(function):
+    return lambda *arguments: MaskSeeds(function(*arguments).added)
+
+
+def corrupt_shares(function):
+    def create_bundle(*arguments):
+        bundle = function(*arguments)
+        return bundle[:COMMITMENT_BYTES] + bytes(len(bundle) - COMMITMENT_BYTES)
+
+    return create_bundle
+
+
+def run_task_with_defect(monkeypatch, owner, name, add_defect, site_count=12):
+    task = MemoryTask(site_count, privacy=create_privacy("counts[3]=1"))
     answer_request = participant.TaskParticipant.answer_request
 
-    def mask_wrongly(data, seeds):
-        return bytes(len(mask_data(data, seeds)))
-
     def answer_as_site(self, request):
-        is_faulty = self.context.sites[self.position].site_id == "site-11"
-        monkeypatch.setattr(participant, "mask_data", mask_wrongly if is_faulty else mask_data)
-        return answer_request(self, request)
+        with monkeypatch.context() as patch:
+            if self.context.sites[self.position].site_id == f"site-{site_count - 1}":
+                patch.setattr(owner, name, add_defect(getattr(owner, name)))
+            return answer_request(self, request)
 
     monkeypatch.setattr(participant.TaskParticipant, "answer_request", answer_as_site)
+    return task, task.run()
 
-    assert task.run().failure is None
+
+@pytest.mark.parametrize(
+    ("owner", "name", "add_defect", "site_count", "charge_count"),
+    [
+        (participant, "mask_data", return_zeros, 12, 1),
+        (participant, "mask_data", return_zeros, 6, 1),
+        (masking, "sum_wide_masks", add_seed_size, 12, 1),
+        (participant.TaskParticipant, "_derive_mask_seeds", omit_subtracted_seeds, 12, 1),
+        (participant, "create_bundle", corrupt_shares, 12, 2),
+    ],
+)
+def test_site_that_masks_wrongly_does_not_fail_a_private_task(
+    monkeypatch, owner, name, add_defect, site_count, charge_count
+):
+    task, outcome = run_task_with_defect(monkeypatch, owner, name, add_defect, site_count)
+
+    assert (outcome.failure, outcome.site_count) == (None, site_count - 3)
+    assert unpack_indexes(outcome.exclusions[TaskExclusion.MASKING_FAILED]) == [site_count - 1]
+    assert len(task.spending_records) == charge_count
+
+
+@pytest.mark.xfail(strict=True, reason="HANG-120: two attempts cannot isolate one of four groups")
+def test_wrong_masks_that_pass_the_tests_of_their_site_do_not_fail_a_private_task(monkeypatch):
+    disable_mask_checks(monkeypatch)
+
+    _, outcome = run_task_with_defect(monkeypatch, participant, "mask_data", return_zeros)
+
+    assert outcome.failure is None
 
 
 def test_corrupt_sums_cost_each_site_at_most_two_uploads(monkeypatch):
     task, uploaded_runs = MemoryTask(12, privacy=create_privacy("counts[3]=1")), set()
     monkeypatch.setattr(participant, "mask_data", lambda data, seeds: bytes(len(data) + 28))
+    disable_mask_checks(monkeypatch)
 
     def record_upload(index, request, answer):
         if isinstance(request, PartRequest):

@@ -22,7 +22,7 @@ from secagg.site.tasks import functions
 from secagg.site.tasks.interface import TaskCall
 from secagg.site.trainers.state_store import StateStore
 from secagg.site.training import TrainerError
-from tests.protocol.memory_task import create_privacy, create_request
+from tests.protocol.memory_task import create_privacy, create_request, disable_mask_checks
 from tests.site.test_privacy_budget import TWO_UPLOADS
 from tests.site.test_task_duty import EVERY_SITE, REFUSAL, SITE_COUNT, MockSite
 from tests.support.corruption import flip_bit
@@ -68,6 +68,7 @@ def site(tmp_path):
 
 def test_each_attempt_has_new_noise_and_its_own_charge(site, monkeypatch):
     monkeypatch.setattr(participant, "mask_data", lambda data, seeds: data)
+    disable_mask_checks(monkeypatch)
     site.start_task(privacy=PRIVACY)
 
     request = site.share_keys()
@@ -87,6 +88,26 @@ def test_coordinator_gets_at_most_two_uploads_for_one_task(site):
 
     assert [type(item) for item in answers] == [PartAnswer, PartAnswer, TaskWithdrawal]
     assert site.read_spending() == Spending(1.0, 2)
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+def test_restart_gives_the_coordinator_no_further_upload(site, is_scheduled):
+    task = site.sign_task(privacy=replace(PRIVACY, max_rho=100.0))
+    if is_scheduled:
+        changes = {"dp_evaluation_clip_norms": "counts[3]=10", "dp_max_rho": 100.0}
+        task = site.schedule_task(2, TWO_UPLOADS | changes)
+    assert isinstance(site.start_duty(task), LayoutAnswer)
+
+    assert site.start_duty(task) == site.share_keys() == TaskWithdrawal(TaskExclusion.RESTARTED)
+
+
+def test_site_whose_upload_is_corrupt_withdraws_without_a_charge(site, monkeypatch):
+    site.start_task(privacy=PRIVACY)
+    request = site.share_keys()
+    monkeypatch.setattr(participant, "mask_data", lambda data, seeds: bytes(len(data) + 28))
+
+    assert site.ask(request) == TaskWithdrawal(TaskExclusion.MASKING_FAILED)
+    assert site.read_spending() == Spending()
 
 
 @pytest.mark.xfail(strict=True, reason="SEC-72: a timeout is visible, and costs no budget")

@@ -169,7 +169,15 @@ class ModelReader:
 
     def _write_to_cache(self, blob: BlobRef, data: memoryview) -> None:
         directory = self._cache.get_path(0, blob.digest).parent
-        paths = [path for path in directory.iterdir() if path.suffix != ".lock"]
+        # Sites reach an evaluation's models at different times, and would evict each other's.
+        state = self._follower.state
+        requests = (item.task.request for item in (state.open_tasks if state else ()))
+        pinned_names = {item.model.digest.hex() for request in requests for item in request.models}
+        paths = [
+            path
+            for path in directory.iterdir()
+            if path.suffix != ".lock" and path.name not in pinned_names
+        ]
         for path in sorted(paths, key=lambda path: path.stat().st_mtime)[: 1 - _CACHED_MODEL_COUNT]:
             path.unlink(missing_ok=True)
         self._cache.write_known_blob(BlobRef(0, blob.digest, blob.size), data)

@@ -40,8 +40,14 @@ from secagg.protocol.sharing.recovery import (
     list_dropped_sites,
     restore_secrets,
 )
-from secagg.protocol.sharing.shamir import SHARE_BYTES
-from secagg.protocol.sharing.shares import RevealTables, ShareTable, encode_share_table
+from secagg.protocol.sharing.shamir import SHARE_BYTES, combine_shares
+from secagg.protocol.sharing.shares import (
+    RevealTables,
+    ShareKind,
+    ShareTable,
+    compute_commitment,
+    encode_share_table,
+)
 from secagg.protocol.signatures import verify_signature
 from secagg.protocol.task_values import get_encoded_size
 from secagg.protocol.tasks.checkpoint import Abort, AttemptProgress, AttemptSetup
@@ -260,7 +266,10 @@ class TaskAttempt:
         if self._awaited:
             return None
         if len(self._answers) >= (threshold := self.context.parameters.threshold):
-            return Abort("too few shares of some site were correct", is_sum_corrupt=True)
+            if (position := self._find_faulty_sender()) is None:
+                return Abort("too few shares of some site were correct", is_sum_corrupt=True)
+            cause = f"too few shares of {self.context.sites[position].site_id} were correct"
+            return Abort(cause, faulty_index=self.context.sample[position])
         return Abort(f"{len(self._answers)} committee members answered, expected {threshold}")
 
     def _enter_step(self, step: Step, positions: Iterable[int], now: float) -> None:
@@ -384,15 +393,37 @@ class TaskAttempt:
         self._certificate = create_certificate(self.context, signatures)
         self._enter_step(Step.REVEAL, self._list_members(), now)
 
-    def _open_sum(self) -> TaskEvidence | Abort | None:
-        context, opening, certificate = self.context, self._opening, self._certificate
-        if opening is None or certificate is None:
-            raise LookupError(f"no certificate exists in step {self.step}")
-        reveals = {
+    def _list_reveals(self) -> dict[int, bytes]:
+        return {
             index: answer.shares
             for index, answer in self._list_member_answers()
             if isinstance(answer, RevealAnswer)
         }
+
+    def _find_faulty_sender(self) -> int | None:
+        """Return the position of the only site whose secret the reveals do not restore.
+
+        Without a spare reveal, one wrong share of a member would look the same.
+        """
+        context, opening, reveals = self.context, self._opening, self._list_reveals()
+        if opening is None or len(reveals) <= (threshold := context.parameters.threshold):
+            return None
+        members, participants = list(reveals)[:threshold], list_positions(self._participants)
+        shares = np.frombuffer(b"".join(map(reveals.__getitem__, members)), dtype=np.uint8)
+        secrets = combine_shares(members, shares.reshape(threshold, -1, SHARE_BYTES))
+        commitments = opening.tables.get_commitments()
+        positions = []
+        for position, secret, commitment in zip(participants, secrets, commitments, strict=True):
+            kind = SELF_MASK_KIND if position in self._uploads.bundles else ShareKind.MASK_KEY
+            if compute_commitment(kind, secret) != bytes(commitment):
+                positions.append(position)
+        return positions[0] if len(positions) == 1 else None
+
+    def _open_sum(self) -> TaskEvidence | Abort | None:
+        context, opening, certificate = self.context, self._opening, self._certificate
+        if opening is None or certificate is None:
+            raise LookupError(f"no certificate exists in step {self.step}")
+        reveals = self._list_reveals()
         secrets = restore_secrets(context, opening.statement, opening.tables, reveals)
         if secrets is None:
             self._min_reveal_count = len(reveals) + 1

@@ -15,6 +15,8 @@ class Abort(Document, frozen=True):
     cause: str
     is_sum_corrupt: bool = False
     """Whether a site's upload or shares were wrong, and nothing names that site."""
+    faulty_index: Count | None = None
+    """The roster index of the site whose shares were wrong, if that is known."""
 
 
 class AttemptSetup(Document, frozen=True, kw_only=True):

@@ -22,6 +22,7 @@ _DESCRIPTIONS = {
     TaskExclusion.RESTARTED: "restarted during the task",
     TaskExclusion.REFUSED_REQUEST: "refusing a request",
     TaskExclusion.INVALID_ANSWER: "with an invalid answer",
+    TaskExclusion.MASKING_FAILED: "whose masks or shares were wrong",
     TaskExclusion.FAULT_ISOLATION: "omitted after corrupt sums",
     TaskExclusion.PRIVACY_BUDGET: "without privacy budget for another upload",
     TaskExclusion.REQUIRES_NOISE: "refusing an exact sum, because they have a privacy budget",

@@ -244,6 +244,8 @@ class TaskLeader:
         if result is not None:
             self.attempt = None
             self.aborts.append(result)
+            if result.faulty_index is not None:
+                self.exclude_site(result.faulty_index, TaskExclusion.MASKING_FAILED)
             return self._plan_sample(present_sites, now)
         return None
 

@@ -54,6 +54,8 @@ class TaskExclusion(StrEnum):
     RESTARTED = "restarted"
     REFUSED_REQUEST = "refused_request"
     INVALID_ANSWER = "invalid_answer"
+    MASKING_FAILED = "masking_failed"
+    """Its masks failed its own tests, or its shares did not restore its secret."""
     FAULT_ISOLATION = "fault_isolation"
     """Sums kept failing their checksum, so each further attempt omitted other sites."""
     PRIVACY_BUDGET = "privacy_budget"

@@ -45,7 +45,7 @@ from secagg.protocol.tasks.messages import (
     TaskWithdrawal,
     UploadReceipt,
 )
-from secagg.protocol.tasks.participant import TaskParticipant
+from secagg.protocol.tasks.participant import MaskingError, TaskParticipant
 from secagg.protocol.tasks.privacy import ClippedValues, clip_values
 from secagg.protocol.tasks.records import TaskExclusion, decode_layout
 from secagg.protocol.tasks.request import (
@@ -71,6 +71,7 @@ _MAX_PAGE_SIZE = 1000
 _REFUSAL_REASONS: dict[type[Exception], TaskExclusion] = {
     RepeatedTaskError: TaskExclusion.RESTARTED,
     BudgetSpentError: TaskExclusion.PRIVACY_BUDGET,
+    MaskingError: TaskExclusion.MASKING_FAILED,
 }
 
 
