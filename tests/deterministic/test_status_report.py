@@ -1,14 +1,17 @@
 """The report of `secagg status`, collected from a cluster in virtual time."""
 
 import asyncio
+import dataclasses
 
 import pytest
 
 from secagg.administration.authority.operators import create_operator
 from secagg.administration.monitoring import report as reports
 from secagg.administration.monitoring.report import collect_report
+from secagg.coordinator.leader.leadership import Leadership
+from secagg.errors import UnavailableError
 from secagg.identity import renewal
-from secagg.protocol.verdict import ProblemCode
+from secagg.protocol.verdict import ProblemCode, Verdict
 from tests.deterministic import faults
 from tests.deterministic.federation import Layout
 from tests.deterministic.schedules import FOREVER_SECONDS
@@ -59,23 +62,20 @@ def test_expiring_certificate_of_another_operator_is_a_warning(monkeypatch, tmp_
         assert "second-operator" in list_expiry_warnings(world)
 
 
-@mark_known_failure("PROM-109: only the leader's memory holds the sites' expiry times")
 def test_expiring_certificate_of_an_offline_site_is_a_warning(monkeypatch):
     monkeypatch.setattr(renewal, "EXPIRY_WARNING_PERIOD", 100 * renewal.EXPIRY_WARNING_PERIOD)
-    with open_world(0, LAYOUT) as world:
+    with open_world(0, dataclasses.replace(LAYOUT, back_to_back=False)) as world:
         world.wait_for_version(1, 100)
         world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
         assert world.sites[0].name in list_expiry_warnings(world)
         faults.crash(world, world.sites[0], FOREVER_SECONDS)
         faults.crash(world, world.leader, 5)
         world.run_for(60)
-        warnings = list_expiry_warnings(world)
 
-    if world.sites[0].name not in warnings:
-        pytest.fail("no warning names the offline site")
+        assert world.sites[0].name in list_expiry_warnings(world)
+        assert [item.site_count for item in get_report(world).problems if item.site_ids] == [5]
 
 
-@mark_known_failure("WRONG-70: such a site reports that it is open for 0 s")
 def test_site_without_a_trainer_is_not_listed_as_closed():
     with open_task_world(0, Layout(site_count=5, sample_size=4, min_survivors=3)) as world:
         world.sites_without_trainer = {0}
@@ -83,8 +83,41 @@ def test_site_without_a_trainer_is_not_listed_as_closed():
         world.wait_for_version(1, 100)
         report = get_report(world)
 
-    if report.closed_site_ids:
-        pytest.fail(f"{report.closed_site_ids=}, although no site has a window")
+    assert (report.closed_site_ids, report.verdict) == ((), Verdict.HEALTHY)
+
+
+def test_too_few_trainers_are_a_stall():
+    with open_task_world(0, LAYOUT) as world:
+        world.sites_without_trainer = {0, 1, 2}
+        world.checker.is_abort_allowed = True  # An attempt can open before the first reports.
+        world.run_for(60)
+        problem = get_report(world).problems[0]
+
+        assert (problem.code, problem.severity) == (ProblemCode.TOO_FEW_SITES, Verdict.STALLED)
+        assert problem.site_ids == tuple(site.name for site in world.sites[:3])
+        assert "`--trainer MODULE:FUNCTION`" in problem.remedy
+
+
+@pytest.mark.parametrize("timeout_seconds", [2, 5])
+def test_leader_that_no_majority_confirms_is_a_warning(monkeypatch, timeout_seconds):
+    async def wait_without_answer(*arguments):
+        await asyncio.sleep(10)
+        raise UnavailableError("the store does not answer")
+
+    async def collect_reports(client):
+        client.timeout_seconds = timeout_seconds
+        with monkeypatch.context() as patch:
+            patch.setattr(Leadership, "_confirm_term", wait_without_answer)
+            unconfirmed = await collect_report(client, world.federation.path)
+        return unconfirmed, await collect_report(client, world.federation.path)
+
+    with open_world(0, dataclasses.replace(LAYOUT, back_to_back=False)) as world:
+        world.wait_for_version(1, 100)
+        unconfirmed, confirmed = call_client(world, collect_reports)
+
+    assert [problem.code for problem in unconfirmed.problems] == [ProblemCode.NO_QUORUM]
+    assert unconfirmed.head_digest is not None
+    assert confirmed.verdict is Verdict.HEALTHY
 
 
 @mark_known_failure("PROM-96: a site stays with a replica that is not slow enough for a verdict")

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 
 from cryptography import x509
@@ -14,7 +15,7 @@ from secagg.identity.certificates import PUBLIC_FILE_MODE, encode_certificate, l
 from secagg.identity.revocations import load_revocations
 from secagg.protocol.membership import sign_bytes, verify_bytes
 from secagg.protocol.messages import Credentials
-from secagg.protocol.verdict import Problem, ProblemCode
+from secagg.protocol.verdict import MAX_NAMED_SITE_COUNT, Problem, ProblemCode
 from secagg.storage.files import write_durably
 
 logger = logging.getLogger(__name__)
@@ -98,3 +99,20 @@ def list_certificate_problems(name: str, expiry: datetime) -> list[Problem]:
     cause = f"the certificate of {name} {describe_expiry(expiry)}"
     problem = Problem(ProblemCode.CERTIFICATE_EXPIRING, cause, select_renewal_remedy(expiry))
     return [problem] if is_expiring(expiry) else []
+
+
+def list_expiry_problems(expiries: Sequence[tuple[int, str]]) -> list[Problem]:
+    """`expiries` holds Unix seconds and a site ID for each certificate in its warning period."""
+    if not expiries:
+        return []
+    earliest = sorted(expiries)[:MAX_NAMED_SITE_COUNT]
+    first_expiry = datetime.fromtimestamp(earliest[0][0], UTC)
+    problem = Problem(
+        ProblemCode.CERTIFICATE_EXPIRING,
+        f"the certificates of {len(expiries)} site(s) end within 30 days, first that of "
+        f"{earliest[0][1]} on {first_expiry:%Y-%m-%d}",
+        select_renewal_remedy(first_expiry),
+        site_ids=tuple(site_id for _, site_id in earliest),
+        site_count=len(expiries),
+    )
+    return [problem]

@@ -70,6 +70,7 @@ class WithdrawalReason(StrEnum):
     CLOSED = "closed"
     PRIVACY_BUDGET = "privacy_budget"
     WRONG_TRAINER_VERSION = "wrong_trainer_version"
+    NO_TRAINER = "no_trainer"
 
 
 class Status(Message, frozen=True, kw_only=True):
@@ -272,6 +273,8 @@ class Report(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Whether the site has seen a later version, or another history, than its node's head."""
     has_error: bool = False
     """Whether the site has recently restarted this job's agent after an error."""
+    has_trainer: bool = True
+    """False if the site follows this job only for tasks or evaluations."""
     trainer_version: TrainerVersion | None = None
     open_seconds: Seconds | None = None
     """Until the site's window closes: 0 while it is closed, and None if it has no windows."""

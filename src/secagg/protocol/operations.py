@@ -74,12 +74,18 @@ class Exclusion(StrEnum):
     """Another upload would exceed the policy's `dp_max_epsilon`."""
     WRONG_TRAINER_VERSION = "wrong_trainer_version"
     """Likewise, although it does not state the policy's `trainer_version`."""
+    NO_TRAINER = "no_trainer"
+    """Likewise, although it runs only tasks or an evaluator for this job. This is no failure."""
     BAD_SHARES = "bad_shares"
     """Members could not use the site's shares, in this attempt or an earlier one of the round."""
     MISSED_FLOOR = "missed_floor"
     """An earlier attempt of the round missed the accuracy floor after this site had vanished."""
     FAULT_ISOLATION = "fault_isolation"
     """Sums keep failing their checksum, so each retry omits other sites."""
+
+
+VOLUNTARY_EXCLUSIONS = (Exclusion.CLOSED, Exclusion.NO_TRAINER)
+"""The site's owner has chosen these, so they count as no failure."""
 
 
 class AttemptRecord(Document, frozen=True, kw_only=True):
@@ -118,8 +124,9 @@ class AttemptRecord(Document, frozen=True, kw_only=True):
 
     @property
     def failures(self) -> dict[Exclusion, bytes]:
-        """`exclusions` without the closed sites, which only filled the sample."""
-        return {key: value for key, value in self.exclusions.items() if key is not Exclusion.CLOSED}
+        """`exclusions` without the sites that only filled the sample."""
+        items = self.exclusions.items()
+        return {reason: indexes for reason, indexes in items if reason not in VOLUNTARY_EXCLUSIONS}
 
 
 class Command(Document, frozen=True, tag=True, kw_only=True):

@@ -10,6 +10,8 @@ from secagg.protocol.wire import Count, Document
 READ_INDEX_PATH = "/v1/read-index"
 CONFIRM_PARAMETER = "confirm"
 """Makes a replica ask the leader for the read index. Without it, no answer is confirmed."""
+MAX_CONFIRMATION_SECONDS = 3.5
+"""A replica waits this long for the leader's read index, and then answers from its own state."""
 
 
 class Quorum(StrEnum):

@@ -26,6 +26,7 @@ class Verdict(StrEnum):
 
 class ProblemCode(StrEnum):
     NO_LEADER = "no_leader"
+    NO_QUORUM = "no_quorum"
     HISTORY_DIFFERS = "history_differs"
     ROSTER_TOO_SMALL = "roster_too_small"
     TOO_FEW_SITES = "too_few_sites"

@@ -1,6 +1,6 @@
 """A job that the site follows without training it, because it runs only tasks or an evaluator.
 
-The site reports itself closed for the job's rounds, so the leader draws it only to fill a sample.
+The site reports that it has no trainer, so the leader draws it only to fill a sample.
 """
 
 import asyncio
@@ -53,7 +53,7 @@ class ObservingJob:
             process_ids=status.process_ids if status else (),
             spent_rho=self._privacy_budget.read_spent_rho(),
             has_error=self._errors.description is not None,
-            open_seconds=0.0,
+            has_trainer=False,
         )
 
     async def run(self) -> NoReturn:
@@ -66,7 +66,7 @@ class ObservingJob:
         while True:
             if isinstance(request := await self._connection.requests.get(), KeysRequest):
                 run = compute_digest(request.descriptor)
-                await self._connection.send(Withdrawal(run, WithdrawalReason.CLOSED))
+                await self._connection.send(Withdrawal(run, WithdrawalReason.NO_TRAINER))
 
     async def _verify_heads(self) -> NoReturn:
         """A scheduled evaluation must name a version of the verified chain."""

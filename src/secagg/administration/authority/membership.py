@@ -510,7 +510,7 @@ def _issue_certificates(
     authority: Authority, state: AuthorityState, requests: Iterable[CertificateRequest]
 ) -> Decision:
     """A certificate for another key of a node revokes the previous key."""
-    certificates = []
+    certificates, site_expiries = [], dict(state.site_expiries)
     for request in requests:
         ca, host, site_port = authority.client_ca, None, None
         if request.role == "node":
@@ -528,8 +528,10 @@ def _issue_certificates(
         if request.role == "operator":
             operators = {**state.operators, request.name: encode_certificate(certificate)}
             state = replace(state, operators=operators)
+        if request.role == "site":
+            site_expiries[request.name] = int(certificate.not_valid_after_utc.timestamp())
         certificates.append(certificate)
-    return Decision(state, certificates)
+    return Decision(replace(state, site_expiries=site_expiries), certificates)
 
 
 def _record_node_certificate(

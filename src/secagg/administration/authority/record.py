@@ -99,6 +99,8 @@ class AuthorityState(wire.Document, frozen=True, kw_only=True):
     nodes: dict[str, NodeRecord]
     operators: dict[str, bytes] = {}  # noqa: RUF012 - msgspec copies the default
     """The newest certificate of each unrevoked operator, as PEM."""
+    site_expiries: dict[str, int] = {}  # noqa: RUF012
+    """By site ID, the Unix seconds at which the newest certificate that this record issued ends."""
     signed_revocations: tuple[bytes, ...] = ()
     unsent_revocations: tuple[bytes, ...] = ()
     """The revocations of replicas that the cluster has not confirmed. Such a replica may still

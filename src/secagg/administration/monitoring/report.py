@@ -19,6 +19,7 @@ from secagg.administration.authority.record import AuthorityState, read_authorit
 from secagg.administration.control.synchronization import is_synchronized
 from secagg.administration.directories import FederationDirectory
 from secagg.administration.monitoring.durations import AttemptDuration, list_durations
+from secagg.administration.monitoring.site_expiries import merge_expiry_problems
 from secagg.administration.queries.client import ClusterClient
 from secagg.administration.queries.failover import request_all
 from secagg.administration.settings import POLICY_KEYS
@@ -69,6 +70,13 @@ _FAILED_READ_PROBLEM = Problem(
     "the leader answered, but a read of the cluster's records then failed on every replica",
     "repeat the command; if this lasts, check the replicas' disks, and read their logs",
     Verdict.STALLED,
+)
+_NO_QUORUM_PROBLEM = Problem(
+    ProblemCode.NO_QUORUM,
+    "a leader answered, but no majority of the replicas confirmed it, so this report may be "
+    "outdated",
+    "repeat the command; if this lasts, check that the replicas reach each other on all six ports, "
+    "in both directions",
 )
 
 
@@ -228,8 +236,11 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
     report.nodes = [NodeReport(endpoint.name, "replica") for endpoint in endpoints]
     federation = FederationDirectory(path)
     authority = _read_authority(report, federation.authority_path)
+    unconfirmed_read_count = client.unconfirmed_read_count
     try:
         await _add_leader_status(report, client, authority)
+        if client.unconfirmed_read_count > unconfirmed_read_count:
+            report.problems.append(_NO_QUORUM_PROBLEM)
     except UnavailableError as error:
         report.error = str(error)
     await _probe_replicas(report, client, endpoints)
@@ -256,6 +267,8 @@ async def collect_report(client: ClusterClient, path: Path) -> StatusReport:
     report.problems += own_problems + _list_operator_problems(
         authority, client.directory.config.name
     )
+    if authority:
+        report.problems = merge_expiry_problems(report.problems, authority)
     # The leader and a local file can both show that a node's certificate ends.
     report.problems = sorted(dict.fromkeys(report.problems), key=lambda item: -item.severity.level)
     report.verdict = compute_verdict(report.problems)

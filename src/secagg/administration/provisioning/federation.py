@@ -4,6 +4,7 @@ import secrets
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 from types import MappingProxyType
 from typing import Any
@@ -46,7 +47,7 @@ from secagg.identity.certificates import (
     encode_certificate,
     encode_private_key,
 )
-from secagg.identity.issuance import CertificateRequest
+from secagg.identity.issuance import CERTIFICATE_LIFETIME, CertificateRequest
 from secagg.model_files import load_model
 from secagg.model_parts import split_model
 from secagg.protocol import wire
@@ -115,6 +116,7 @@ def create_federation(
         authority = Authority.create(staging.authority_path)
         operator_config = _write_operator(staging, authority, policy.federation_id, replicas)
         enrolled_rows = [] if enroll_by_request else rows
+        expires_at = int((datetime.now(UTC) + CERTIFICATE_LIFETIME).timestamp())
         roster = _write_sites(staging, authority, operator_config, enrolled_rows, report_progress)
         if enrolled_rows and requires_groups(values):
             roster = add_evaluation_groups(roster)
@@ -145,6 +147,7 @@ def create_federation(
             policy_values=policy_values,
             invited_sites={row.site_id: row.organization for row in rows if enroll_by_request},
             nodes=nodes,
+            site_expiries={row.site_id: expires_at for row in enrolled_rows},
             earlier_site_keys=frozenset(),
             operators={
                 operator_config.name: staging.operator_directory.certificate_path.read_bytes()

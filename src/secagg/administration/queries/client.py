@@ -6,6 +6,7 @@ import copy
 import io
 import os
 import secrets
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -20,7 +21,12 @@ from numpy.typing import NDArray
 from secagg.administration.directories import find_client_directory
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.queries.credentials import CredentialRefresher
-from secagg.administration.queries.current_reads import Answer, Outage, request_current
+from secagg.administration.queries.current_reads import (
+    Answer,
+    Outage,
+    request_current,
+    request_with_fallback,
+)
 from secagg.administration.queries.download import STALL_TIMEOUT_SECONDS, BlobDownload
 from secagg.administration.queries.failover import (
     RETRY_DELAY_SECONDS,
@@ -138,12 +144,17 @@ class ClusterClient:
         self._rosters: dict[bytes, Roster] = {}
         self._outage: Outage | None = Outage()
         """None if this client accepts only confirmed answers."""
-        self._unconfirmed_paths: set[str] = set()
+        self._unconfirmed_read_counts: Counter[str] = Counter()
+        """By path. The clients of `select_job` share it."""
+
+    @property
+    def unconfirmed_read_count(self) -> int:
+        return self._unconfirmed_read_counts.total()
 
     @property
     def has_unconfirmed_read(self) -> bool:
         """Whether this client, or one of `select_job`, has used an answer without a quorum."""
-        return bool(self._unconfirmed_paths)
+        return self.unconfirmed_read_count > 0
 
     async def __aenter__(self) -> Self:
         self._node_client = NodeClient(self.directory, proxy=self._proxy)
@@ -221,11 +232,19 @@ class ClusterClient:
 
         By default, `validate_answer` refuses a history that a known recovery has ended.
         """
-        params = {**(params or {}), CONFIRM_PARAMETER: 1}
+        confirming_params = {**(params or {}), CONFIRM_PARAMETER: 1}
+
+        async def send(endpoint: Endpoint) -> Answer[T]:
+            return await request_with_fallback(
+                lambda: self._request_answer(endpoint, path, parse, confirming_params),
+                lambda: self._request_answer(endpoint, path, parse, params),
+                self.timeout_seconds,
+            )
+
         answer = await self._credentials.run_read(
             lambda: request_current(
                 self._endpoints,
-                lambda endpoint: self._request_answer(endpoint, path, parse, params),
+                send,
                 validate_answer or self._require_live_history,
                 self.timeout_seconds,
                 self._outage,
@@ -235,7 +254,7 @@ class ClusterClient:
         if answer.position.is_confirmed:
             self.watermark.record_recovery(answer.position.recovery)
         else:
-            self._unconfirmed_paths.add(path)
+            self._unconfirmed_read_counts[path] += 1
         return answer
 
     def _require_live_history(self, answer: Answer[Any]) -> None:

@@ -13,7 +13,7 @@ from secagg.administration.queries.failover import is_retriable, request_first
 from secagg.concurrency import run_until_first_returns
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.reads import Quorum, ReadPosition
+from secagg.protocol.reads import MAX_CONFIRMATION_SECONDS, Quorum, ReadPosition
 from secagg.transport.errors import RequestError, RequestTimeoutError
 
 NO_QUORUM_WARNING = (
@@ -24,6 +24,7 @@ MAX_ELECTION_SECONDS = 10.0
 """How long a read waits for replicas that reach a majority, but no leader."""
 OUTAGE_MEMORY_SECONDS = 10.0
 """For this time after a read has waited in vain, further reads do not repeat the same waits."""
+_ROUND_TRIP_MARGIN_SECONDS = 1.0
 
 T = TypeVar("T")
 
@@ -41,6 +42,34 @@ class Outage:
 
     expires_at: float = float("-inf")
     silent_endpoints: set[Endpoint] = field(default_factory=set)
+
+
+async def request_with_fallback(
+    send_confirming: Callable[[], Awaitable[T]],
+    send_plain: Callable[[], Awaitable[T]],
+    timeout_seconds: float,
+) -> T:
+    """Ask one replica for a confirmed answer, and use its own state if that request times out.
+
+    The replica does that itself after `MAX_CONFIRMATION_SECONDS`, which a short timeout precedes.
+    """
+    if timeout_seconds > MAX_CONFIRMATION_SECONDS + _ROUND_TRIP_MARGIN_SECONDS:
+        return await send_confirming()
+
+    async def fetch_fallback() -> T:
+        await asyncio.sleep(timeout_seconds / 2)
+        return await send_plain()
+
+    fallback = asyncio.create_task(fetch_fallback())
+    try:
+        return await send_confirming()
+    except RequestTimeoutError:
+        if not fallback.done() or fallback.exception():
+            raise
+        return fallback.result()
+    finally:
+        fallback.cancel()
+        await asyncio.gather(fallback, return_exceptions=True)
 
 
 async def request_current(

@@ -23,7 +23,13 @@ from secagg.coordinator.storage_status import build_storage_status
 from secagg.errors import SecaggError
 from secagg.protocol.archive import count_archived_versions
 from secagg.protocol.jobs import DEFAULT_JOB, get_job_path
-from secagg.protocol.operations import AbortReason, AttemptRecord, ClusterStatus, Exclusion
+from secagg.protocol.operations import (
+    VOLUNTARY_EXCLUSIONS,
+    AbortReason,
+    AttemptRecord,
+    ClusterStatus,
+    Exclusion,
+)
 from secagg.protocol.rounds.state import ClusterState, Phase
 from secagg.protocol.verdict import (
     NO_LEADER_PROBLEM,
@@ -78,7 +84,7 @@ class AttemptCounters:
         for outcome in ("published", *AbortReason):
             self._attempts.labels(outcome)
         for reason in Exclusion:
-            if reason is not Exclusion.CLOSED:
+            if reason not in VOLUNTARY_EXCLUSIONS:
                 self._cut_offs.labels(reason)
         self._counted_attempt: int | None = None
         self._upload_end_by_attempt: dict[int, float] = {}

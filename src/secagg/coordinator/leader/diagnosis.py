@@ -10,7 +10,7 @@ from secagg.coordinator.leader.failing_organizations import (
     MIN_MISSED_VERSION_COUNT,
     FailingOrganizations,
 )
-from secagg.identity.renewal import RENEWAL_REMEDY, list_certificate_problems
+from secagg.identity.renewal import list_certificate_problems
 from secagg.protocol.health import NodeSample
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_option
 from secagg.protocol.membership import Policy, Roster
@@ -80,6 +80,7 @@ REMEDY_BY_EXCLUSION = {
     Exclusion.FROZEN_PART_PENDING: "wait until these sites have downloaded the frozen part; their "
     "logs show the progress",
     Exclusion.CLOSED: "wait until these sites open, or widen their `--available` windows",
+    Exclusion.NO_TRAINER: "restart these sites with a trainer for this job",
     Exclusion.PRIVACY_BUDGET: "see `secagg privacy report`; only the authority can sign a larger "
     "dp_max_epsilon",
     Exclusion.WRONG_TRAINER_VERSION: "deploy that trainer at these sites, and restart them with "
@@ -100,7 +101,7 @@ def list_training_problems(
     now: float,
     online: Collection[int] = (),
 ) -> list[Problem]:
-    """`connected` are the sites that run this job, and `online` those that run any."""
+    """`connected` are the sites that train this job, and `online` those with any session."""
     organizations = [site.organization for site in roster.sites if not site.is_revoked]
     if shortfall := find_shortfall(policy.sample_size, policy.min_organizations, organizations):
         return [shortfall]
@@ -163,7 +164,7 @@ def _find_absent_sites(
     severity = Verdict.STALLED if is_due else Verdict.WARNING
     remedy = _CONNECTION_REMEDY
     if other_job_count := sum(index in online for index in absent):
-        cause += f" for this job, and {other_job_count} of them run only other jobs"
+        cause += f" for this job, and {other_job_count} of them run only other jobs or tasks"
         option = "--trainer " if policy.job == DEFAULT_JOB else f"--job {policy.job}="
         remedy = f"restart those with `{option}MODULE:FUNCTION`; for any others, {remedy}"
     if outdated_count := sum(software_versions.get(index) == "" for index in absent):
@@ -476,19 +477,3 @@ def list_job_error_problems(
             site_ids=tuple(roster.sites[i].site_id for i in site_indexes[:MAX_NAMED_SITE_COUNT]),
             site_count=len(site_indexes),
         )
-
-
-def list_expiry_problems(expiries: Sequence[tuple[int, str]]) -> Iterator[Problem]:
-    """`expiries` holds Unix seconds and a site ID for each certificate in its warning period."""
-    if not expiries:
-        return
-    earliest = sorted(expiries)[:MAX_NAMED_SITE_COUNT]
-    expires_at, site_id = earliest[0]
-    yield Problem(
-        ProblemCode.CERTIFICATE_EXPIRING,
-        f"the certificates of {len(expiries)} site(s) end within 30 days, first that of "
-        f"{site_id} on {datetime.fromtimestamp(expires_at, UTC):%Y-%m-%d}",
-        RENEWAL_REMEDY,
-        site_ids=tuple(site_id for _, site_id in earliest),
-        site_count=len(expiries),
-    )

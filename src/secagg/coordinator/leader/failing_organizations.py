@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from secagg.protocol.membership import Roster
-from secagg.protocol.operations import AttemptRecord, Exclusion
+from secagg.protocol.operations import VOLUNTARY_EXCLUSIONS, AttemptRecord, Exclusion
 from secagg.protocol.wire import unpack_indexes
 
 MIN_MISSED_VERSION_COUNT = 3
@@ -15,7 +15,7 @@ _IGNORED_EXCLUSIONS = (
     Exclusion.MISSED_FLOOR,
     Exclusion.DUPLICATE_IDENTITY,
     Exclusion.FROZEN_PART_PENDING,
-    Exclusion.CLOSED,
+    *VOLUNTARY_EXCLUSIONS,
     Exclusion.PRIVACY_BUDGET,
     Exclusion.WRONG_TRAINER_VERSION,
 )

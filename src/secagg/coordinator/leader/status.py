@@ -7,6 +7,7 @@ from secagg.coordinator.leader import diagnosis
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.site_software import group_site_software
 from secagg.coordinator.peers import Peers
+from secagg.identity.renewal import list_expiry_problems
 from secagg.protocol.operations import AttemptStatus, ClusterStatus, Exclusion, NodeStatus
 from secagg.protocol.rounds.awaited_sites import group_awaited_sites
 from secagg.protocol.rounds.eligibility import can_fill_sample, list_ineligible_sites
@@ -101,11 +102,12 @@ def build_status(
         for index, expires_at in leader.certificate_expiries.items()
         if leader.view.roster.is_enrolled(index)
     ]
+    ineligible = _group_ineligible_sites(leader, now)
     training_problems = diagnosis.list_training_problems(
         state,
         leader.view.policy,
         leader.view.roster,
-        leader.presence.connected,
+        set(leader.presence.connected).difference(ineligible[Exclusion.NO_TRAINER]),
         leader.processes.software_versions,
         now,
         online_sites,
@@ -114,7 +116,6 @@ def build_status(
         training_problems += diagnosis.list_opening_problems(
             leader.scheduler.get_overdue_seconds(leader.view, now), leader.scheduler.waiting_reason
         )
-    ineligible = _group_ineligible_sites(leader, now)
     return ClusterStatus(
         time=now,
         job=state.job,
@@ -172,6 +173,6 @@ def build_status(
             *diagnosis.list_job_error_problems(
                 samples, state.job, leader.view.roster, _list_failing_sites(leader)
             ),
-            *diagnosis.list_expiry_problems(expiries),
+            *list_expiry_problems(expiries),
         ),
     )

@@ -11,6 +11,7 @@ from secagg.errors import UnavailableError
 from secagg.protocol.jobs import get_job_path
 from secagg.protocol.reads import (
     CONFIRM_PARAMETER,
+    MAX_CONFIRMATION_SECONDS,
     READ_INDEX_PATH,
     Quorum,
     ReadIndex,
@@ -19,9 +20,6 @@ from secagg.protocol.reads import (
 )
 from secagg.protocol.wire import decode, encode
 from secagg.transport.client import POSITION_HEADER
-
-_TIMEOUT_SECONDS = 3.5
-"""Below the timeout of a client's request, which then gets an unconfirmed answer."""
 
 
 async def get_read_index(services: NodeServices, request: web.Request) -> ReadIndex:
@@ -46,7 +44,7 @@ async def _request_leader_index(services: NodeServices) -> ReadIndex:
 
 async def _raise_without_leader(services: NodeServices) -> ReadIndex:
     links = services.links
-    await links.changed.wait_until(lambda: not links.has_leader, _TIMEOUT_SECONDS)
+    await links.changed.wait_until(lambda: not links.has_leader, MAX_CONFIRMATION_SECONDS)
     raise UnavailableError("the leader has not sent the read index")
 
 

@@ -11,7 +11,7 @@ import {
   formatSites,
 } from "./elements.js";
 
-const OUTCOME_SEVERITIES = { counted: "good", not_sampled: "neutral", closed: "neutral" };
+const OUTCOME_SEVERITIES = { counted: "good", not_sampled: "neutral", closed: "neutral", no_trainer: "neutral" };
 
 function createHeading(title, subtitle) {
   return createElement("h2", {}, `${title} `, createElement("small", {}, subtitle));

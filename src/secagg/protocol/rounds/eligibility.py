@@ -18,6 +18,7 @@ from secagg.protocol.trainer_version import matches_trainer_version
 _CLOSING_TOLERANCE_SECONDS = 2.0
 """A report's delay must not make it differ from the previous one, or nodes would forward each."""
 _CONDITIONS = {
+    Exclusion.NO_TRAINER: "have a trainer for this job",
     Exclusion.AHEAD_OF_CLUSTER: "accept the newest version",
     Exclusion.CLOSED: "are open for a whole round",
     Exclusion.WRONG_TRAINER_VERSION: "state the required trainer_version",
@@ -43,6 +44,7 @@ def has_other_eligibility(report: Report, previous: Report | None) -> bool:
         or report.refuses_head != previous.refuses_head
         or report.spent_rho != previous.spent_rho
         or report.closes_at != previous.closes_at
+        or report.has_trainer != previous.has_trainer
         or report.trainer_version != previous.trainer_version
     )
 
@@ -55,6 +57,8 @@ def find_ineligibility(
     The window must last until the attempt's deadline, because committee members answer until then.
     """
     report = presence.get_report(index)
+    if not report.has_trainer:
+        return Exclusion.NO_TRAINER
     if report.refuses_head:
         return Exclusion.AHEAD_OF_CLUSTER
     if not matches_trainer_version(view.policy.trainer_version, report.trainer_version):
