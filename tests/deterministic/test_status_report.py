@@ -89,7 +89,8 @@ def test_site_without_a_trainer_is_not_listed_as_closed():
 def test_too_few_trainers_are_a_stall():
     with open_task_world(0, LAYOUT) as world:
         world.sites_without_trainer = {0, 1, 2}
-        world.checker.is_abort_allowed = True  # An attempt can open before the first reports.
+        # An attempt can open before the first reports.
+        world.checker.is_abort_allowed = world.checker.is_exclusion_allowed = True
         world.run_for(60)
         problem = get_report(world).problems[0]
 
