@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 
+from secagg.dashboard.evaluations import _create_overview, _Outcome
 from secagg.simulation.nodes.local_cluster import LocalCluster
 from tests.dashboard.test_page import (
     LIST_CLIPPED_SCRIPT,
@@ -55,6 +56,19 @@ def test_page_plots_scheduled_evaluations_and_names_a_failure(tmp_path, start_da
         wait_for_text(browser, "#evaluations", "version 6 failed", "whose function failed")
 
         assert browser.execute_script(COUNT_POINTS_SCRIPT) == [2, 2]
+        wait_for_text(browser, "#evaluations", "not drawn: array, undefined", "1 failed evaluation")
+        wait_for_text(browser, "#alerts", "the latest scheduled evaluation failed")
+        run_command("evaluate", federation.path, "--version", 1)
+        wait_for_text(browser, "#evaluations", "wape (secagg evaluate) 1.000 version 1")
         emulate_phone(browser)
         wait_until(lambda: browser.execute_script(LIST_CLIPPED_SCRIPT) == [], "nothing is clipped")
         assert_page_is_clean(browser, url)
+
+
+def test_each_of_a_thousand_evaluations_has_its_own_point():
+    outcomes = [_Outcome(version, b"", 3, None, {"wape": version}) for version in range(1000)]
+
+    overview = _create_overview(outcomes)
+
+    assert overview.curves[0].points == [[version] * 5 for version in range(1000)]
+    assert overview.notes == []

@@ -7,6 +7,7 @@ from tests.dashboard.test_page import LIST_CLIPPED_SCRIPT, MARKUP, emulate_phone
 from tests.integration.deployment import Deployment
 from tests.integration.test_jobs import JOB, create_job, start_sites, train_jobs
 from tests.support.browser import open_browser
+from tests.support.commands import read_error_output
 
 
 def find_selector(browser):
@@ -21,6 +22,8 @@ def test_selector_shows_each_jobs_own_versions(tmp_path, start_dashboard):
         assert not browser.find_element(By.ID, "job").is_displayed()
 
         create_job(deployment)
+        error = read_error_output("dashboard", deployment.path, "--port", 0, "--job", "secnod")
+        assert f"has no job='secnod': expected one of default, {JOB}" in error
         start_sites(deployment)
         train_jobs(deployment, {"default": 1, JOB: 3})
         wait_for_text(browser, "#summary", "Head version 1")

@@ -198,7 +198,7 @@ class LongHistoryReplica(MockReplica):
         if request.path == "/v1/attempts":
             start = int(request.query["start"])
             records = [record for record in self.records if record.attempt >= start]
-            return web.Response(body=wire.encode(records))
+            return self._create_read_response(request, records)
         self.page_count += request.path == "/v1/versions"
         return await super().handle_request(request)
 

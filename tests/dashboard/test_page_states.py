@@ -12,7 +12,7 @@ from secagg.administration.queries.client import ClusterClient
 from secagg.dashboard.collector import Collector
 from secagg.errors import ConfigurationError
 from secagg.protocol.operations import Exclusion
-from tests.dashboard.test_page import click_element, wait_for_text
+from tests.dashboard.test_page import click_element, emulate_phone, wait_for_text
 from tests.support.attempt_records import create_record
 from tests.support.browser import open_browser
 from tests.support.federations import create_small_federation
@@ -160,3 +160,32 @@ def test_suggestion_holds_the_name_without_escapes():
     roster = mock.Mock(sites=[mock.Mock(organization=name, site_id="site-1")])
     with pytest.raises(ConfigurationError, match=name):
         find_site_indexes(roster, "best")
+
+
+def test_durations_keep_their_scroll_position_and_width(page):
+    def show_durations(last_version):
+        row = {"attempt": 1, "seconds": 5, "phase_seconds": {"keys": 5}}
+        rows = [row | {"version": last_version - index} for index in range(40)]
+        rows.append(row | {"abort_reason": "too_few_participants", "attempt": 1_000})
+        settings = {"sample_size": 4, "min_survivors": 3}
+        report = {"durations": rows, "settings": settings, "error": None}
+        change_overview(page, report, job_names=["default", "demand-forecast-for-stores"])
+        wait_for_text(page, "#durations", f"version {last_version}")
+
+    emulate_phone(page)
+    show_durations(50)
+    page.execute_script("document.querySelector('#durations .list').scrollTop = 200")
+    show_durations(51)
+
+    assert page.execute_script("return document.querySelector('#durations .list').scrollTop") > 150
+    assert page.find_element(By.CSS_SELECTOR, "#durations .bar").rect["width"] > 130
+    assert page.find_element(By.TAG_NAME, "h1").rect["width"] >= 180
+
+
+def test_large_values_keep_their_decimals(page):
+    rows = [
+        {"version": version, "published_at": 0, "metrics": {"loss": loss}, "digest": ""}
+        for version, loss in ((2, 1234.1), (1, 1234.4))
+    ]
+    set_answer(page, "versions/head", rows)
+    wait_for_text(page, "#versions", "1234.1", "1234.4")

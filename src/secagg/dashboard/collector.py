@@ -1,6 +1,7 @@
 """Polls the cluster for the page. The cost to the cluster does not grow with the open pages."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable
@@ -129,11 +130,18 @@ class Collector:
                 self._errors[name] = f"cannot read the {name}: {error}"
             await self._report_changed.wait(POLL_SECONDS)
 
+    async def fetch_job_names(self) -> None:
+        """They stay as they are if no leader answers."""
+        if self.client.job != DEFAULT_JOB:
+            with contextlib.suppress(SecaggError, OSError):
+                self.job_names = (await self.client.select_job(DEFAULT_JOB).get_status()).job_names
+
     async def _update_report(self) -> None:
         try:
             report = await collect_report(self.client, self._directory)
         except (SecaggError, OSError):
             self._report = None
+            await self.fetch_job_names()  # This job may be unknown, and the page can offer others.
             raise
         if report.error is None:
             self._cut_offs = group_cut_offs(report.excluded_sites)
@@ -165,6 +173,7 @@ class Collector:
 
     def _discard_history(self) -> None:
         self._history, self._cut_offs, self._recorded_attempt_count = VersionHistory(), [], None
+        self._evaluations = EvaluationHistory()
         self.client.clear_attempts()
 
     def build_overview(self) -> dict[str, Any]:

@@ -43,10 +43,12 @@ class VersionHistory:
         self.curves = [create_curve(name, samples) for name, samples in self._samples.items()]
 
 
-def create_curve(name: str, samples: Sequence[float]) -> Curve:
+def create_curve(
+    name: str, samples: Sequence[float], max_point_count: int = MAX_CURVE_POINT_COUNT
+) -> Curve:
     """`samples` are alternating versions and values, in ascending order of versions."""
     versions, values = np.array(samples).reshape(-1, 2).T
-    starts = np.arange(0, len(values), math.ceil(len(values) / MAX_CURVE_POINT_COUNT))
+    starts = np.arange(0, len(values), math.ceil(len(values) / max_point_count))
     sizes = np.diff(starts, append=len(values))
     columns = (
         versions[starts],

@@ -27,6 +27,12 @@ class JobCollectors:
     async def __aexit__(self, *exception: object) -> None:
         await self._stack.aclose()
 
+    async def validate_initial_job(self) -> None:
+        await self._initial.fetch_job_names()
+        job, job_names = self._initial.client.job, self._initial.job_names
+        if job_names and job not in job_names:
+            raise ConfigurationError(describe_unknown_job(job, job_names))
+
     def list_job_names(self) -> tuple[str, ...]:
         """They stay known while no leader answers."""
         lists = (collector.job_names for collector in self._collectors.values())

@@ -118,6 +118,7 @@ async def serve_dashboard(
     collectors = JobCollectors(directory, job)
     runner = web.AppRunner(_create_application(collectors), access_log=None, shutdown_timeout=0.1)
     async with collectors:
+        await collectors.validate_initial_job()
         await runner.setup()
         try:
             try:

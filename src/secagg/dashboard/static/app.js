@@ -190,6 +190,7 @@ function createEvaluations([evaluations, error, sectionWidth]) {
   return [
     curves.map((curve) => createCurve(curve, width, `evaluation ${curve.name}`)),
     createNote(`The evaluation of version ${formatCount(version)} ${outcome}`),
+    evaluations.notes?.length > 0 && createNote(`${evaluations.notes.join(" ")} The command secagg evaluations lists every result.`),
     error && createNote(error),
   ];
 }

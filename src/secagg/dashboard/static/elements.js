@@ -48,15 +48,17 @@ export function createNote(text) {
 
 const renderedInputs = new Map();
 
-// An unchanged section keeps its nodes, and with them the text selection. In a changed one,
-// the focus returns to the element with the same `data-key`, or else stays in the section.
+// An unchanged section keeps its nodes, and with them the text selection. In a changed one, the list
+// keeps its scroll position, and the focus returns to the element with the same `data-key`, or else stays in the section.
 export function renderSection(id, input, createContent) {
   const serializedInput = JSON.stringify(input);
   if (renderedInputs.get(id) === serializedInput) return;
   renderedInputs.set(id, serializedInput);
   const section = document.getElementById(id);
   const key = section.contains(document.activeElement) && document.activeElement.dataset.key;
+  const scrollOffset = section.querySelector(".list")?.scrollTop;
   section.replaceChildren(...flattenChildren(createContent(input)));
+  if (scrollOffset) section.querySelector(".list")?.scrollTo(0, scrollOffset);
   if (!key) return;
   const candidates = [...section.querySelectorAll("[data-key]")];
   const target = candidates.find((element) => element.dataset.key === key) ?? candidates.at(-1);
@@ -75,7 +77,7 @@ export function formatValue(value) {
   if (typeof value !== "number") return "–";
   const magnitude = Math.abs(value);
   if (value && (magnitude < 1e-3 || magnitude >= 1e6)) return value.toExponential(6).replace(/0{1,4}e/, "e");
-  return magnitude >= 1e3 ? value.toFixed(0) : value.toPrecision(4);
+  return magnitude >= 1e3 ? String(Number(value.toPrecision(7))) : value.toPrecision(4);
 }
 
 export function formatDuration(seconds) {
