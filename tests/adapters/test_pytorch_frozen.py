@@ -75,6 +75,21 @@ def test_module_trains_on_the_federation_values_in_every_call():
         assert torch.equal(actual, expected[0].weight)
 
 
+def test_ordinary_fit_trains_only_the_tensors_that_the_federation_does_not_freeze():
+    def fit(module, context):
+        optimizer = torch.optim.AdamW(module.parameters())
+        module(torch.ones(4)).backward()
+        optimizer.step()
+        return 1
+
+    source, module = create_module(0), create_module(1).requires_grad_(True)
+
+    result = call_trainer(adapter.create_trainer(module, fit), source)
+
+    assert result.model["1.bias"] != source[1].bias.item()
+    assert all(parameter.requires_grad for parameter in module.parameters())
+
+
 def test_fit_that_changes_a_frozen_tensor_is_refused():
     def fit(module, context):
         module[0].bias.data[3] += 1e-3

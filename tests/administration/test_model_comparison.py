@@ -6,6 +6,7 @@ from safetensors.numpy import save, save_file
 
 from secagg.administration.control.model_comparison import compare_models, describe_replacement
 from secagg.errors import UnavailableError
+from secagg.model_parts import split_model
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import create_blob_ref
@@ -48,3 +49,13 @@ def test_unreadable_newest_model_does_not_prevent_a_replacement(tmp_path):
     [line] = asyncio.run(describe_replacement(ClientWithoutModels(), path))
 
     assert line.endswith("with version 7: no replica has the file")
+
+
+def test_tensor_that_changes_its_part_keeps_the_layout():
+    data = save(dict.fromkeys(("first", "second", "third"), np.zeros(2, "f4")))
+    old, new = split_model(data, ["first"]), split_model(data, ["second"])
+
+    comparison = compare_models(Model(old.trained), Model(new.trained), Model(new.frozen).tensors)
+
+    assert comparison.layout_changes == []
+    assert comparison.moves == ["first becomes trained: float32 [2]", "second becomes frozen"]

@@ -192,3 +192,14 @@ def test_trainer_version_must_be_short_text(version):
 def test_trainer_version_of_a_job_that_the_site_does_not_run_is_refused():
     with pytest.raises(ConfigurationError, match="job='demnd', but this site runs only demand"):
         SiteOptions().add_trainer_versions({"demnd": "1"}, ["demand"])
+
+
+def test_hours_in_a_time_zone_without_a_file_are_refused(monkeypatch, tmp_path):
+    with use_time_zone("UTC"), monkeypatch.context() as patch:
+        patch.setenv("TZDIR", str(tmp_path))
+        patch.setenv("TZ", "Europe/Vienna")
+        time.tzset()
+
+        assert Availability.parse([]).is_always_open
+        with pytest.raises(ConfigurationError, match=r"Europe/Vienna.*tzdata"):
+            Availability.parse(["22:00-06:00"])

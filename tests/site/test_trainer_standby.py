@@ -12,6 +12,7 @@ import psutil
 import pytest
 
 from secagg import TrainContext
+from secagg.site.processes import trainer_child
 from secagg.site.processes.trainer_child import TrainerChild
 from secagg.site.processes.trainer_client import TrainerClient
 from secagg.site.processes.trainer_options import TrainerCommand
@@ -139,3 +140,9 @@ def test_process_starts_without_search_permission_on_the_working_directory(tmp_p
         working_directory.chmod(0o700)
 
     assert result.returncode == 0, result.stderr.decode()
+
+
+def test_memory_for_a_standby_is_within_the_limit_of_the_control_group(monkeypatch):
+    monkeypatch.setattr(trainer_child, "get_usable_memory_size", lambda: 2**20)
+
+    assert trainer_child._measure_available_memory() < 0

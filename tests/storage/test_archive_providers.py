@@ -1,9 +1,14 @@
 """Writes to servers whose rules for PUT differ from MinIO's, and `archive check` on them."""
 
+import asyncio
+
 import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
+from secagg.protocol.wire import create_blob_ref
+from secagg.storage.archive.config import DestinationConfig
+from secagg.storage.archive.destination import Destination, DestinationError
 from tests.storage.test_archive_buckets import DATA, open_buckets, store_blob
 from tests.support.commands import read_error_output, run_command
 from tests.support.mock_s3 import MockS3Server
@@ -52,3 +57,21 @@ def node_path(tmp_path):
     save_file({"weight": np.zeros(2, np.float32)}, model_path := tmp_path / "model.safetensors")
     run_command("init", tmp_path / "f", "--model", model_path, "--sites", 3, "--replicas", 1)
     return tmp_path / "f/coordinators/replica-1"
+
+
+@pytest.mark.parametrize(
+    ("status", "body", "expected_cause"),
+    [
+        (400, b"<Error><Code>AuthorizationHeaderMalformed</Code></Error>", "another region"),
+        (301, b"<Error><Code>PermanentRedirect</Code></Error>", "another region"),
+        (403, b"<Error><Code>InvalidObjectState</Code></Error>", "lifecycle rule"),
+        (404, b"no such route", "HTTP status 404"),
+    ],
+)
+def test_refused_read_names_its_cause_and_is_no_loss(tmp_path, status, body, expected_cause):
+    with MockS3Server("east") as server:
+        server.error_response = status, body
+        destination = Destination(DestinationConfig(**server.describe_destination()), "f", tmp_path)
+
+        with pytest.raises(DestinationError, match=expected_cause):
+            asyncio.run(destination.read_blob("default", create_blob_ref(1, DATA)))

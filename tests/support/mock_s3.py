@@ -23,6 +23,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         key = url.path.removeprefix("/versions/")
         if server.is_down:
             self.send_body(403)
+        elif server.error_response:
+            self.send_body(*server.error_response)
         elif url.query:
             prefix = dict(urllib.parse.parse_qsl(url.query)).get("prefix", "")
             items = "".join(
@@ -36,7 +38,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             server.read_count += 1
             self.send_body(200, server.objects[key])
         else:
-            self.send_body(404)
+            self.send_body(404, b"<Error><Code>NoSuchKey</Code></Error>")
 
     def do_PUT(self):
         data = self.rfile.read(int(self.headers["Content-Length"]))
@@ -55,7 +57,7 @@ class MockS3Server(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.name, self.get_put_status = name, get_put_status
         self.objects, self.modified_at = {}, {}
-        self.read_count = 0
+        self.read_count, self.error_response = 0, None
         self.is_down = self.corrupts_writes = False
 
     def __enter__(self):

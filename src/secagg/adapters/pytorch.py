@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from safetensors.torch import load_file, save
 
 from secagg.adapters.pytorch_entries import ModuleEntries
-from secagg.adapters.pytorch_frozen import FrozenChecksums, select_frozen_names
+from secagg.adapters.pytorch_frozen import FrozenChecksums, disable_gradients, select_frozen_names
 from secagg.adapters.pytorch_loading import load_tensors
 from secagg.adapters.pytorch_reuse import ReuseGuard
 from secagg.adapters.pytorch_state import ExcludedState
@@ -69,7 +69,8 @@ def create_trainer(
             load_tensors(module, tensors, exclude, frozen.list_equal_names(module.state_dict()))
             start = state.begin_call(context, has_failed=has_failed)
         with guard.monitor_call(get_call_outcome(context)):
-            sample_count, metrics = _unpack_fit_result(fit(module, context))
+            with disable_gradients(module, context.frozen_names):
+                sample_count, metrics = _unpack_fit_result(fit(module, context))
             with _use_training_mode(module):
                 entries = ModuleEntries(module, exclude)
                 entries.validate_model(tensors)

@@ -1,6 +1,7 @@
 """A module's frozen tensors: which ones they are, and whether they hold the federation's values."""
 
-from collections.abc import Mapping, Sequence
+import contextlib
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -32,6 +33,23 @@ def select_frozen_names(
     if not any(requires_grad.values()):
         return []
     return [names[0] for names in groups if all(requires_grad.get(name) is False for name in names)]
+
+
+@contextlib.contextmanager
+def disable_gradients(module: torch.nn.Module, frozen_names: Collection[str]) -> Iterator[None]:
+    """An optimizer skips these parameters. A later base may train them again."""
+    parameters = [
+        parameter
+        for name, parameter in module.named_parameters(remove_duplicate=False)
+        if name in frozen_names and parameter.requires_grad
+    ]
+    for parameter in parameters:
+        parameter.requires_grad, parameter.grad = False, None
+    try:
+        yield
+    finally:
+        for parameter in parameters:
+            parameter.requires_grad = True
 
 
 class FrozenChecksums:

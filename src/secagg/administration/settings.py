@@ -185,6 +185,11 @@ def parse_settings(values: Mapping[str, object]) -> dict[str, Any]:
                 "modulus_bits no longer exists, because each attempt uses the fewest bits that "
                 "meet the accuracy floor. For smaller uploads, raise the floor: tolerance=1e-3"
             )
+        if key == "max_sites_per_organization":
+            raise ConfigurationError(
+                "max_sites_per_organization cannot be set: it equals max_colluding_sites, or is "
+                "the least value with which the roster fills a sample"
+            )
         if key not in _RULES:
             nearest_keys = difflib.get_close_matches(key.lower(), _RULES, n=1)
             suggestion = f"did you mean {nearest_keys[0]}? " if nearest_keys else ""

@@ -200,6 +200,7 @@ def print_restart_steps(name: str, report: "RestoreReport") -> None:
     versions = describe_versions({job: head.manifest.version for job, head in report.heads.items()})
     print_line(f"{name} is at {versions}, and training is paused. Next:")
     print_line(f"  1. Start {name}, then the other replicas. They will rejoin it.")
+    print_line("     If one needs `secagg coordinator replace`, first do step 2 for the operator.")
     print_line("  2. In each site or operator directory that has seen a later version:")
     for job, head in report.heads.items():
         print_line(

@@ -1,5 +1,6 @@
 """`secagg model`."""
 
+import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -35,6 +36,7 @@ from secagg.protocol.jobs import DEFAULT_JOB
 if TYPE_CHECKING:
     from secagg.administration.queries.client import ClusterClient
     from secagg.protocol.manifest import Manifest
+    from secagg.protocol.tags import Tag
 
 app = create_group("List, download, tag and verify versions, and set the base of the next round.")
 
@@ -44,6 +46,15 @@ def _get_base_version(manifest: "Manifest") -> int | None:
     if manifest.signed_base:
         return manifest.signed_base.source_version
     return manifest.version - 1 if manifest.version else None
+
+
+def _parse_version(text: str) -> int | str:
+    """Return a version number, or else the name of a tag, which starts with a letter."""
+    if text[:1].isalpha():
+        return text
+    if not text.isdecimal():
+        raise typer.BadParameter(f"version={text!r}, expected a number from 0 or a tag")
+    return int(text)
 
 
 @app.command("list")
@@ -130,7 +141,10 @@ def _print_versions_as_json(
 def download_model(
     directory: ClientPath,
     output: Annotated[Path, typer.Option(help="The safetensors file to write.")],
-    version: Annotated[int | None, typer.Option(min=0, help="Default: the newest.")] = None,
+    version_text: Annotated[
+        str | None,
+        typer.Option("--version", metavar="N|TAG", help="A number or a tag. Default: the newest."),
+    ] = None,
     tag: Annotated[
         str | None, typer.Option(metavar="NAME", help="The version that this tag names.")
     ] = None,
@@ -152,6 +166,9 @@ def download_model(
     from secagg.administration.queries.client import ClusterClient
     from secagg.administration.queries.following import follow_model
 
+    version = None if version_text is None else _parse_version(version_text)
+    if isinstance(version, str) and tag is None:
+        version, tag = None, version
     if version is not None and (tag is not None or follow):
         raise ConfigurationError(f"--version {version} excludes --tag and --follow")
 
@@ -162,7 +179,8 @@ def download_model(
         print_line(f"Wrote version {manifest.version} to {output} (BLAKE3 {digests}).")
 
     def print_failure(cause: str) -> None:
-        print_error(f"{cause}\n{output} is unchanged; retrying every {interval:g} s")
+        state = "is unchanged" if os.path.exists(output) else "does not exist"
+        print_error(f"{cause}\n{output} {state}; retrying every {interval:g} s")
 
     def create_client() -> ClusterClient:
         return ClusterClient(directory, timeout_seconds=timeout, job=job)
@@ -191,14 +209,20 @@ TagArgument = Annotated[str, typer.Argument(metavar="NAME")]
 def set_tag(
     directory: OperatorPath,
     name: TagArgument,
-    version: Annotated[int, typer.Argument(min=0, metavar="VERSION")],
+    version_text: Annotated[str, typer.Argument(metavar="VERSION", help="A number or a tag.")],
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
     job: Job = DEFAULT_JOB,
 ) -> None:
     """Give a published version a name such as `production`, or move that name to it."""
-    previous = run_with_client(
-        directory, timeout, lambda client: client.change_tag(name, version), job=job
-    )
+    selection = _parse_version(version_text)
+
+    async def change_tag(client: "ClusterClient") -> "tuple[int, Tag | None]":
+        version = selection
+        if isinstance(version, str):
+            version = (await client.require_quorum().get_manifest(version)).version
+        return version, await client.change_tag(name, version)
+
+    version, previous = run_with_client(directory, timeout, change_tag, job=job)
     suffix = f", and named version {previous.version} before" if previous else ""
     print_line(f"The tag {name.lower()} names version {version}{suffix}.")
 

@@ -99,7 +99,8 @@ FrozenPatterns = Annotated[
         "--frozen",
         metavar="PATTERN",
         help="Freeze the tensors whose names match, such as 'encoder.*'. Repeatable. "
-        "Default: those that the file marks as frozen.",
+        "Default: those that the file marks as frozen; without marks, `model replace` keeps the "
+        "current ones.",
     ),
 ]
 NoFrozen = Annotated[bool, typer.Option("--no-frozen", help="Train every tensor.")]

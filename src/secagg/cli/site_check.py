@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from secagg.administration.progress import ProgressCallback
-from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, Job, SitePath, Timeout
+from secagg.cli.options import DEFAULT_TIMEOUT_SECONDS, AsJson, SitePath, Timeout
 from secagg.cli.output import print_json, print_line, show_progress
 from secagg.cli.sites import (
     Available,
@@ -34,7 +34,12 @@ def check_site(
     proxy: Proxy = None,
     timeout: Timeout = DEFAULT_TIMEOUT_SECONDS,
     as_json: AsJson = False,
-    job: Job = DEFAULT_JOB,
+    job_option: Annotated[
+        str,
+        typer.Option(
+            "--job", metavar="NAME[=MODULE:FUNCTION]", help="The job, optionally with its trainer."
+        ),
+    ] = DEFAULT_JOB,
     other_jobs: Annotated[
         list[str] | None,
         typer.Option(
@@ -48,6 +53,14 @@ def check_site(
     max_mbps: MaxMbps = None,
 ) -> None:
     """Test credentials, nodes, link and functions, and estimate whether the deadline is met."""
+    job, _, job_trainer = job_option.partition("=")
+    validate_job_name(job)
+    if trainer and job_trainer:
+        raise ConfigurationError(
+            f"--trainer {trainer} and --job {job_option} name two trainers, expected one; check "
+            "one job at a time"
+        )
+    trainer = trainer or job_trainer or None
     if not (trainer or tasks or evaluators):
         raise ConfigurationError("pass --trainer MODULE:FUNCTION, --task or --evaluator")
     import_numpy_without_threads()

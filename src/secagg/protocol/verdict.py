@@ -40,6 +40,7 @@ class ProblemCode(StrEnum):
     ORGANIZATION_LEFT_OUT = "organization_left_out"
     MODEL_UNCHANGED = "model_unchanged"
     TENSORS_EXPOSED = "tensors_exposed"
+    EVALUATION_FAILED = "evaluation_failed"
     PAUSED = "paused"
     JOB_STALLED = "job_stalled"
     JOB_ERROR = "job_error"

@@ -5,6 +5,7 @@ saving time begins or ends is an hour shorter or longer, like the shop's.
 """
 
 import math
+import os
 import re
 import time
 import unicodedata
@@ -53,6 +54,17 @@ def _iterate_minutes(text: str) -> Iterator[int]:
         position = match.end()
 
 
+def _validate_time_zone() -> None:
+    """Without the file that TZ names, libc uses UTC under the first letters of that name."""
+    name = os.environ.get("TZ", "").removeprefix(":")
+    is_fallback = time.timezone == time.altzone == 0 and name.startswith(f"{time.tzname[0]}/")
+    if is_fallback and not name.startswith("Etc/UTC"):
+        raise ConfigurationError(
+            f"TZ={name!r} is unknown on this machine, so the available hours would be in UTC; "
+            "correct the name, or install the package tzdata"
+        )
+
+
 def _format_minute(minute: int) -> str:
     minute -= _DAY_MINUTES * (minute > _DAY_MINUTES)
     return f"{minute // 60:02}:{minute % 60:02}"
@@ -74,6 +86,8 @@ class Availability:
                 minutes.update(_iterate_minutes(text))
             except ValueError as error:
                 raise ConfigurationError(f"available={text!r:.100} is invalid: {error}") from None
+        if texts:
+            _validate_time_zone()
         return cls(frozenset(minutes)) if texts else cls()
 
     @property

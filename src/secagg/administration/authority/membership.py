@@ -39,7 +39,8 @@ from secagg.protocol.differencing import (
 )
 from secagg.protocol.membership import Roster, RosterEntry, sign_document
 from secagg.protocol.operations import MAX_DOCUMENT_BYTES
-from secagg.protocol.tasks.groups import extend_groups
+from secagg.protocol.tasks.groups import extend_groups, list_enrolled_sites, list_usable_groups
+from secagg.protocol.verdict import MAX_NAMED_SITE_COUNT
 
 
 @dataclass(frozen=True)
@@ -97,6 +98,12 @@ def _sign_membership(
     )
     policy = replace(policy, trainer_config=old_policy.trainer_config, job=old_policy.job)
     notes = list_policy_notes(policy, organizations) if policy != old_policy else []
+    old_count, count = old_policy.max_colluding_sites, policy.max_colluding_sites
+    if count != old_count and "max_colluding_sites" not in policy_changes:
+        notes.append(
+            f"The derived max_colluding_sites changes from {old_count} to {count}, so a task needs "
+            f"at least {count + 2} sites."
+        )
     if shortfall := describe_shortfall(policy, organizations):
         was_stalled = describe_shortfall(old_policy, _list_organizations(old_roster.sites))
         if not (allow_stall or was_stalled):
@@ -126,11 +133,28 @@ def _sign_membership(
         # Scheduled evaluations count new sites without a further command.
         if roster.groups or requires_groups(values):
             roster = replace(roster, groups=extend_groups(roster))
+        notes += _describe_ungrouped_sites(old_roster, roster)
         signed_roster = sign_document(authority.signing_key, roster)
         if len(roster.sites) > len(old_roster.sites):
             validate_roster_size(signed_roster)
         state = replace(state, signed_roster=signed_roster)
     return Decision(state, notes=notes)
+
+
+def _describe_ungrouped_sites(old_roster: Roster, roster: Roster) -> list[str]:
+    """Name the sites that a change leaves without a usable group, unless no task has used any."""
+    if not roster.groups:
+        return []
+    old_indexes, indexes = (
+        set(list_enrolled_sites(item, list_usable_groups(item))) for item in (old_roster, roster)
+    )
+    if not (site_ids := [roster.sites[index].site_id for index in sorted(indexes - old_indexes)]):
+        return []
+    names = ", ".join(site_ids[:MAX_NAMED_SITE_COUNT])
+    return [
+        f"Tasks now omit {len(site_ids)} site(s) without a usable fixed group: {names}. "
+        "`secagg authority regroup` assigns them."
+    ]
 
 
 def change_policy(

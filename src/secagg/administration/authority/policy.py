@@ -146,6 +146,11 @@ def list_policy_notes(policy: Policy, organizations: Sequence[str]) -> list[str]
         notes.append("The evaluations of evaluate_every are exact, and no epsilon covers them.")
     elif policy.evaluate_every and policy.is_private:
         notes.append("Each evaluation of evaluate_every costs as much privacy budget as a round.")
+    if policy.server_learning_rate >= (max_rate := 2 * (1 + policy.server_momentum)):
+        notes.append(
+            f"server_learning_rate={policy.server_learning_rate:g} is not below "
+            f"2 * (1 + server_momentum) = {max_rate:g}, so running statistics can diverge."
+        )
     if policy.min_survivors == policy.sample_size:
         notes.append(
             f"min_survivors equals sample_size={policy.sample_size}, "

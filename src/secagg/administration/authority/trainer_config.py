@@ -18,6 +18,7 @@ from secagg.protocol.wire import encode
 MAX_CONFIG_BYTES = 2048
 """Every manifest holds a copy."""
 _KEY_PATTERN = re.compile(r"[A-Za-z_][A-Za-z0-9_.-]{0,63}")
+_COMMA_NUMBER_PATTERN = re.compile(r"[-+]?[0-9]+,[0-9]+([eE][-+]?[0-9]+)?")
 
 
 def _infer_value(text: str) -> ConfigValue:
@@ -68,6 +69,8 @@ def _list_likely_mistakes(config: TrainerConfig, changes: TrainerConfig) -> Iter
                 f"{key} was {_describe_type(config[key])}, {format_config_value(config[key])}, "
                 f"and is now {_describe_type(value)}."
             )
+        elif isinstance(value, str) and _COMMA_NUMBER_PATTERN.fullmatch(value):
+            yield f"{key}={value} is a string. A number has a decimal point, and no comma."
 
 
 def change_trainer_config(

@@ -25,18 +25,24 @@ class ModelComparison:
     """Tensors with the same name, dtype and shape, and other values."""
     layout_changes: list[str]
     """One line for each tensor that is added, removed, or has another dtype or shape."""
+    moves: list[str]
+    """One line for each tensor that becomes frozen or trained."""
 
 
 def _describe_layout(tensor: Tensor) -> str:
     return f"{tensor.dtype.name} {list(tensor.shape)}"
 
 
-def compare_models(old: Model, new: Model) -> ModelComparison:
+def compare_models(old: Model, new: Model, new_frozen: Sequence[Tensor] = ()) -> ModelComparison:
+    """`old` and `new` are trained parts, whose metadata names their frozen tensors."""
+    old_frozen_names, moves = read_frozen_names(old) or (), []
     old_indexes = {tensor.name: index for index, tensor in enumerate(old.tensors)}
     identical_count, other_values_count, changes = 0, 0, []
     for index, tensor in enumerate(new.tensors):
         layout = _describe_layout(tensor)
-        if (old_index := old_indexes.pop(tensor.name, None)) is None:
+        if tensor.name in old_frozen_names and tensor.name not in old_indexes:
+            moves.append(f"{tensor.name} becomes trained: {layout}")
+        elif (old_index := old_indexes.pop(tensor.name, None)) is None:
             changes.append(f"{tensor.name} is added: {layout}")
         elif (old_layout := _describe_layout(old.tensors[old_index])) != layout:
             changes.append(f"{tensor.name} changes from {old_layout} to {layout}")
@@ -44,8 +50,14 @@ def compare_models(old: Model, new: Model) -> ModelComparison:
             identical_count += 1
         else:
             other_values_count += 1
+    for tensor in new_frozen:
+        if (old_index := old_indexes.pop(tensor.name, None)) is not None:
+            moves.append(f"{tensor.name} becomes frozen")
+            layout, old_layout = map(_describe_layout, (tensor, old.tensors[old_index]))
+            if layout != old_layout:
+                changes.append(f"{tensor.name} changes from {old_layout} to {layout}")
     changes += [f"{name} is removed" for name in old_indexes]
-    return ModelComparison(identical_count, other_values_count, changes)
+    return ModelComparison(identical_count, other_values_count, changes, moves)
 
 
 class CurrentModel(NamedTuple):
@@ -120,16 +132,17 @@ async def describe_replacement(
         trained = await current.load_trained_part(client)
     except SecaggError as error:
         return f"Cannot compare {path} with {current.description}: {error}".splitlines()
-    comparison = compare_models(trained, Model(parts.trained))
-    changes = comparison.layout_changes
+    new_frozen = Model(parts.frozen).tensors if parts.frozen else ()
+    comparison = compare_models(trained, Model(parts.trained), new_frozen)
+    changes, details = comparison.layout_changes, comparison.layout_changes + comparison.moves
     lines = [
         f"Compared with {current.description}: {comparison.identical_count} tensor(s) are "
         f"identical, {comparison.other_values_count} have other values, and {len(changes)} "
         "change the layout.",
-        *(f"  {change}" for change in changes[:MAX_LISTED_CHANGE_COUNT]),
+        *(f"  {change}" for change in details[:MAX_LISTED_CHANGE_COUNT]),
     ]
-    if len(changes) > MAX_LISTED_CHANGE_COUNT:
-        lines.append(f"  and {len(changes) - MAX_LISTED_CHANGE_COUNT} more")
+    if len(details) > MAX_LISTED_CHANGE_COUNT:
+        lines.append(f"  and {len(details) - MAX_LISTED_CHANGE_COUNT} more")
     if changes:
         lines.append("A site whose trainer refuses this layout is left out as training_failed.")
     if frozen_lines := _describe_frozen_parts(current.manifest.frozen, parts):

@@ -256,8 +256,14 @@ def list_privacy_budget_problems(
 
 def list_evaluation_problems(view: StateView) -> list[Problem]:
     state = view.state
-    if not (view.policy.evaluate_every and exceeds_evaluation_aborts(state)):
+    if not view.policy.evaluate_every or state.is_archived:
         return []
+    if not exceeds_evaluation_aborts(state):
+        if state.job not in (state.failed_evaluation_jobs or ()):
+            return []
+        remedy = f"remove the cause that `secagg evaluations{format_job_option(state.job)}` shows"
+        cause = "the latest scheduled evaluation failed"
+        return [Problem(ProblemCode.EVALUATION_FAILED, cause, remedy)]
     cause = (
         f"scheduled evaluations wait, because {state.evaluation_abort_counts[state.job]} of their "
         "attempts spent privacy budget without a result"

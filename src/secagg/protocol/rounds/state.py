@@ -39,6 +39,7 @@ the retry check of `retry_rule`, and in `RetryState`.
 from enum import StrEnum
 from functools import cached_property
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from secagg.protocol.archive import ArchivePolicy, GroupRanges
@@ -322,6 +323,8 @@ class FederationState(Document, frozen=True, kw_only=True):
     """The sums and evaluations that have no record yet, oldest first."""
     evaluation_abort_counts: dict[str, int] = {}  # noqa: RUF012 - msgspec copies the default
     """By job: like `RetryState.charged_abort_count`, for its scheduled evaluations."""
+    failed_evaluation_jobs: tuple[str, ...] | UnsetType = UNSET
+    """Those whose latest scheduled evaluation has no result."""
     archive_policy: ArchivePolicy | None = None
     """None until an operator first starts the archive."""
 

@@ -98,7 +98,9 @@ def describe_failure(
         lines.append(f"{remedy}, which no epsilon covers.")
     if _LOGGED_AT_SITE.intersection(exclusions):
         lines.append("Each site's log has the cause of its withdrawal.")
-    if {TaskExclusion.NO_GROUP, TaskExclusion.INCOMPLETE_GROUP}.intersection(exclusions):
+    if {TaskExclusion.REQUIRES_NOISE, TaskExclusion.INCOMPLETE_GROUP} <= exclusions.keys():
+        lines.append("The task ended before the omitted sites had to answer; they may refuse too.")
+    elif {TaskExclusion.NO_GROUP, TaskExclusion.INCOMPLETE_GROUP}.intersection(exclusions):
         option = "evaluation_accepts_disclosure=true" if is_scheduled else "--accept-disclosure"
         lines.append(
             "Only complete fixed groups are counted. `secagg authority regroup` changes them, and "

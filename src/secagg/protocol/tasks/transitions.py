@@ -3,6 +3,7 @@
 import dataclasses
 from collections.abc import Mapping
 
+from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from secagg.errors import ConfigurationError
@@ -65,6 +66,10 @@ def close_task(
         counts = dict(state.evaluation_abort_counts)
         counts[job] = counts.get(job, 0) + charged_attempt_count if record.failure else 0
         state = replace(state, evaluation_abort_counts=counts)
+    if record.task.signed_policy:
+        jobs = [name for name in state.failed_evaluation_jobs or () if name != job]
+        jobs += [job] if record.failure else []
+        state = replace(state, failed_evaluation_jobs=tuple(jobs) or UNSET)
     open_tasks = tuple(item for item in state.open_tasks if item.task_id != task_id)
     records = {**parts, get_task_key(task_id): encode(record)}
     return Proposal(replace(state, open_tasks=open_tasks), records=records)

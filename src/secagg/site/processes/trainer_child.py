@@ -15,6 +15,7 @@ from typing import Any, NoReturn, TypeVar
 import msgspec
 import psutil
 
+from secagg.cluster.cpu_quota import get_usable_memory_size
 from secagg.concurrency import get_monotonic_time, run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.errors import ConfigurationError
@@ -43,6 +44,15 @@ ResultT = TypeVar("ResultT")
 _IMPORT_LOG_SECONDS = 15.0
 _STANDBY_MEMORY_FACTOR = 4
 """A standby starts only if the available memory holds this many imported processes."""
+
+
+def _measure_available_memory() -> int:
+    """The machine's figure ignores a cgroup's limit, against which the site's processes count."""
+    agent, used_size = psutil.Process(), 0
+    for process in (agent, *agent.children(recursive=True)):
+        with contextlib.suppress(psutil.Error):
+            used_size += process.memory_info().rss
+    return min(psutil.virtual_memory().available, get_usable_memory_size() - used_size)
 
 
 class _Process:
@@ -285,7 +295,7 @@ class TrainerChild:
                 job_directory = self._directory.get_job_directory(self._command.job)
                 delete_temporary_files(job_directory / TRAINER_DIRECTORY_NAME)
             required_memory = _STANDBY_MEMORY_FACTOR * self._import_memory
-            if self._needs_standby and psutil.virtual_memory().available > required_memory:
+            if self._needs_standby and _measure_available_memory() > required_memory:
                 logger.warning("starting a standby too, because the trainer's import is slow")
                 self._standby = self._start_task(self._import_trainer(timeout_seconds))
             self._process = await self._import_trainer(timeout_seconds)

@@ -47,8 +47,8 @@ class FrozenTensors:
 def create_changed_error(name: str) -> InvalidResultError:
     return InvalidResultError(
         f"frozen tensor {name!r} differs from the federation's model, so the update was trained "
-        "on other values; leave it unchanged, or ask the authority to unfreeze it with "
-        "`secagg model replace`"
+        "on other values; leave it unchanged (keep a frozen normalization layer in evaluation "
+        "mode), or ask the authority to unfreeze it with `secagg model replace`"
     )
 
 

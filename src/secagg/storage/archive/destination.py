@@ -31,9 +31,15 @@ _PROBE_JOB = "_probe"
 """No job has this name."""
 _ABSENT_BLOB = create_blob_ref(0, b"")
 _STATUS_PATTERN = re.compile(r"status(?: code)?: ([345][0-9][0-9])\b")
+_WRONG_REGION_CAUSE = "the bucket is in another region; correct region and endpoint"
 _CAUSE_BY_KEYWORD = {
     "NoSuchBucket": "the bucket does not exist",
     "RequestTimeTooSkewed": "its clock differs from this machine's",
+    "AuthorizationHeaderMalformed": _WRONG_REGION_CAUSE,
+    "InvalidRegion": _WRONG_REGION_CAUSE,
+    "BareRedirect": _WRONG_REGION_CAUSE,
+    "InvalidObjectState": "a lifecycle rule has moved the object to a storage class that cannot be "
+    "read; remove the rule, and restore the objects",
     "InvalidCertificate": "its TLS certificate is not trusted",
     "ConnectionRefused": "it refuses the connection",
     "dns error": "its host name does not resolve",
@@ -237,7 +243,7 @@ class Destination:
                 async with asyncio.timeout(STALL_SECONDS):
                     result = await self._store.get_async(f"{job}/{get_object_name(blob)}")
             except FileNotFoundError as error:
-                if "NoSuchBucket" in str(error):  # A wrong name is no evidence of a loss.
+                if "NoSuchKey" not in str(error):  # A wrong bucket or a proxy's 404 is no loss.
                     raise
                 raise BadObjectError(self.name, blob, "missing") from None
             if result.meta["size"] != blob.size:
