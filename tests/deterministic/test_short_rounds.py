@@ -3,7 +3,6 @@
 import pytest
 
 from tests.deterministic import faults
-from tests.deterministic.checker import ViolationError
 from tests.deterministic.federation import Layout
 from tests.deterministic.schedules import DEGRADATIONS, run_degraded_replica
 from tests.deterministic.world import open_world
@@ -24,8 +23,5 @@ def test_fault_of_the_leader_costs_no_site_in_a_short_round(fault):
 
 @pytest.mark.parametrize("fault", DEGRADATIONS)
 @pytest.mark.parametrize(("seed", "is_leader"), [(2, True), (3, False), (4, False)])
-def test_degradation_costs_no_site_in_a_short_round(request, fault, seed, is_leader):
-    if (fault, seed) == (faults.slow_down_link, 3):
-        reason = "PROM-95: a setup phase ends before the verdict has crossed the slow link"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=ViolationError, reason=reason))
+def test_degradation_costs_no_site_in_a_short_round(fault, seed, is_leader):
     run_short_rounds(seed, fault, is_leader)

@@ -6,6 +6,7 @@ A setup phase ends 0.96 s after its last answer, but lasts 1.6 s. The upload dea
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from secagg.protocol.messages import Report
 from secagg.protocol.operations import AbortReason, Exclusion
@@ -51,6 +52,12 @@ class Round:
         self.coordinator.advance_to_phase(Phase.REPORT)
         self.leader.adopt_view(self.coordinator.view, self.now)
         self.send_answers(positions)
+
+    def change_run(self, **fields):
+        state = self.coordinator.state
+        attempt = replace(state.attempt, run=replace(state.attempt.run, **fields))
+        self.coordinator.commit(transitions.Proposal(replace(state, attempt=attempt)))
+        self.leader.adopt_view(self.coordinator.view, self.now)
 
     def start_upload(self, committed_positions):
         self.coordinator.advance_to_phase(Phase.UPLOAD)
@@ -115,13 +122,71 @@ def test_arriving_answers_extend_a_setup_phase():
     assert round_.find_closing_time() == 0.8 + 0.96
 
 
-@pytest.mark.parametrize(("link", "expected_time"), [("other", 4.8 - 2 * 0.96), ("own", 1.6)])
+@pytest.mark.parametrize(("link", "expected_time"), [("other", 4.0), ("own", 1.6)])
 def test_silent_link_of_a_missing_site_extends_a_setup_phase(link, expected_time):
     round_ = Round()
     round_.start_keys(range(4))
     round_.leader.presence.suspend_link(link, 0.0)
 
     assert round_.find_closing_time() == expected_time
+
+
+@pytest.mark.parametrize(
+    ("is_connected", "expected_time"), [(True, 6.4 - 2 * 0.96), (False, 4.8 - 2 * 0.96)]
+)
+def test_only_a_connected_site_that_fails_over_gets_the_extension_in_a_setup_phase(
+    is_connected, expected_time
+):
+    round_ = Round()
+    round_.start_keys(range(4))
+    round_.advance_to(1.0)
+    round_.leader.presence.suspend_link("other", round_.now)
+    if not is_connected:
+        round_.leader.disconnect_link("other", round_.now)
+
+    assert round_.find_closing_time() == expected_time
+
+
+def test_report_phase_that_starts_after_the_upload_deadline_awaits_the_reports():
+    round_ = Round()
+    round_.advance_to(5.0)
+    round_.coordinator.advance_to_phase(Phase.REPORT)
+    round_.change_run(phase_start_times={Phase.REPORT: round_.now})
+
+    assert round_.leader.plan_step(round_.now) is None
+    round_.advance_to(5.5)
+    round_.send_answers(range(5))
+    run = round_.leader.plan_step(round_.now).state.attempt.run
+    assert (run.phase, run.exclusions) == (Phase.SIZE_CONFIRM, {})
+
+
+@pytest.mark.parametrize(
+    ("departure", "silent_seconds", "expected_time"),
+    [(Departure.LOST, 2.0, 4.8), (Departure.RESET, 0.1, 6.4)],
+)
+def test_site_that_has_timed_out_leaves_the_reserve_for_a_failover(
+    departure, silent_seconds, expected_time
+):
+    round_ = Round()
+    round_.coordinator.advance_to_phase(Phase.UPLOAD)
+    round_.change_run(has_extended_uploads=True)
+    round_.commit_uploads(range(4))
+    round_.advance_to(4.6)
+
+    round_.leader.presence.disconnect_site(
+        "other", LATE_SITE, departure, round_.now, silent_seconds
+    )
+
+    assert round_.find_closing_time() == expected_time
+
+
+def test_late_failover_gets_half_of_the_remaining_time_to_avert_an_abort():
+    round_ = Round()
+    round_.start_upload(range(2))
+    round_.advance_to(5.5)
+    round_.leader.presence.suspend_link("other", round_.now)
+
+    assert round_.find_closing_time() == (6.4 + 8) / 2
 
 
 @pytest.mark.parametrize(

@@ -96,12 +96,16 @@ class PhaseCollection:
 
         Half of the time after `Attempt.upload_deadline` goes to a site that a failover may have
         delayed in this attempt, and to every site if the wait for trainers has delayed the uploads
-        or if closing at that deadline would abort the attempt.
+        or if closing at that deadline would abort the attempt. Without a failover, a site that
+        has timed out gets only the part that leaves time for one during the publication.
         """
-        view = self.view
-        if self._presence.was_failing_over(view.context.sample[position], view.attempt.opened_at):
+        attempt, index = self.view.attempt, self.view.context.sample[position]
+        if self._presence.was_failing_over(index, attempt.opened_at):
             return self.extended_deadline
-        return self.common_upload_deadline
+        if not self._presence.has_timed_out(index):
+            return self.common_upload_deadline
+        lease_limit = attempt.deadline - self._presence.failover_seconds
+        return min(self.common_upload_deadline, max(attempt.upload_deadline, lease_limit))
 
     def update_view(self, view: RunView, now: float) -> None:
         """Adopt a later state of the same phase."""

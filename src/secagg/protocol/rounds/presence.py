@@ -76,6 +76,8 @@ class _Lease:
     failover: _Failover | None = None
     ended_session: "_EndedReplacement | None" = None
     """Set if the site's end closed or reset the session."""
+    follows_timeout: bool = False
+    """Whether the site had been silent for several heartbeat intervals when it departed."""
 
     @property
     def ends_at(self) -> float:
@@ -175,7 +177,7 @@ class Presence:
         # Each site counts once, so that one that keeps moving cannot hold the round.
         if lease.failover and now < lease.ends_at and index not in lease.failover.arrived_sites:
             lease.failover.arrived_sites.add(index)
-            lease.failover.ends_at = now + self._failover_seconds / 2
+            lease.failover.ends_at = now + self.failover_seconds / 2
         self._newest_link_by_site[index] = link
         self._ended_replacements.pop(index, None)
         if is_degraded and lease.ended_session and index not in self._links_by_site:
@@ -233,6 +235,7 @@ class Presence:
         seconds = self._get_lease_seconds(departure, silent_seconds, now)
         # Half remains in any case, because the order of two nodes' reports may mislead.
         lease = self._leases[index] = _Lease(now, now + max(seconds - absent_seconds, seconds / 2))
+        lease.follows_timeout = silent_seconds > self._settings.liveness_timeout_seconds / 2
         if departure in _SITE_ENDED_DEPARTURES:
             ended_at = now - absent_seconds
             lease.ended_session = _EndedReplacement(ended_at, link_suspended_at, departure)
@@ -244,21 +247,21 @@ class Presence:
                 self._moved_sites.add(index)
         if departure is Departure.RESET:
             suspended_at = link_suspended_at  # A failover that the site has completed is no cause.
-        is_failing_over = now < suspended_at + self._failover_seconds
+        is_failing_over = now < suspended_at + self.failover_seconds
         if departure is Departure.LOST:
             self._extend_for_failover(lease, suspended_at, now)
         elif departure is Departure.MOVED and not is_failing_over:
             self._extend_for_failover(lease, now, now)
         elif departure not in (Departure.STOPPED, Departure.CLOSED):
             if is_failing_over:
-                elapsed_seconds = max(0.0, self._failover_seconds - _MAX_CONNECT_SECONDS)
+                elapsed_seconds = max(0.0, self.failover_seconds - _MAX_CONNECT_SECONDS)
                 self._extend_for_failover(lease, now - elapsed_seconds, now)
             self._extend_for_failover(lease, self._unreported_at, now)
 
     def _extend_for_failover(self, lease: _Lease, suspended_at: float, now: float) -> None:
-        if now < (ends_at := suspended_at + self._failover_seconds):
+        if now < (ends_at := suspended_at + self.failover_seconds):
             if now >= self._failover.ends_at:
-                self._failover = _Failover(now + self._failover_seconds / 2)
+                self._failover = _Failover(now + self.failover_seconds / 2)
             lease.expires_at, lease.failover = max(lease.expires_at, ends_at), self._failover
 
     def _get_lease_seconds(self, departure: Departure, silent_seconds: float, now: float) -> float:
@@ -280,7 +283,7 @@ class Presence:
             )
         age_seconds = now - attempt.opened_at
         if self._all_suspended_at > attempt.opened_at:
-            age_seconds -= self._failover_seconds  # A takeover does not make a short round long.
+            age_seconds -= self.failover_seconds  # A takeover does not make a short round long.
         return min(max_seconds, max(min_seconds, _LEASE_AGE_FRACTION * age_seconds))
 
     def disconnect_link(self, link: str, now: float) -> None:
@@ -288,7 +291,7 @@ class Presence:
         failover = self._failover
         # Sites may have arrived on that node unreported. One that fails repeatedly counts once.
         if now < failover.ends_at and self.count_sites(link) and not failover.has_lost_link:
-            failover.ends_at = now + self._failover_seconds / 2
+            failover.ends_at = now + self.failover_seconds / 2
             failover.has_lost_link = True
         for index in sorted(self._sites_by_link.get(link, ())):
             self.disconnect_site(link, index, Departure.LOST, now)
@@ -322,17 +325,21 @@ class Presence:
         return max(self._all_suspended_at, self._suspended_at_by_site.get(index, _NEVER))
 
     @property
-    def _failover_seconds(self) -> float:
+    def failover_seconds(self) -> float:
         return min(
             _FAILOVER_FACTOR * self._settings.liveness_timeout_seconds, _MAX_FAILOVER_SECONDS
         )
 
     def was_failing_over(self, index: int, since: float) -> bool:
         """Whether a node's failure may have delayed the site at or after `since`."""
-        return since < self._get_suspended_at(index) + self._failover_seconds
+        return since < self._get_suspended_at(index) + self.failover_seconds
 
     def is_awaited(self, index: int, now: float) -> bool:
         return index in self._links_by_site or now < self._get_lease(index).ends_at
+
+    def has_timed_out(self, index: int) -> bool:
+        """Whether the site is disconnected, and had fallen silent before."""
+        return index not in self._links_by_site and self._get_lease(index).follows_timeout
 
     def list_available_sites(self, now: float) -> set[int]:
         """Include reconnecting sites, or a draw would favor links with short round trips."""

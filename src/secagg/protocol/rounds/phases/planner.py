@@ -61,28 +61,34 @@ class PhasePlanner:
     def _has_awaited_site(self, now: float) -> bool:
         return next(self.collection.iterate_awaited(now), None) is not None
 
-    def _has_timed_out(self, timeout_seconds: float, latest_end: float, now: float) -> bool:
+    def _has_timed_out(self, timeout_seconds: float, reserve_seconds: float, now: float) -> bool:
         """For a request that sites answer at once. Call it in every step that awaits a site.
 
-        Recent answers or a failover extend `timeout_seconds`, but not beyond `latest_end`.
+        Recent answers or a failover extend `timeout_seconds`, but leave `reserve_seconds` before
+        the upload deadline. For a connected site that is failing over, that is the extended one.
         """
         collection, run = self.collection, self.collection.view
         if len(collection.answers) > self._answer_count:
             self._answer_count, self._answered_at = len(collection.answers), now
         if now < collection.started_at + timeout_seconds:
             return False
-        if now >= latest_end:
-            return True
+        if now >= run.attempt.upload_deadline - reserve_seconds:
+            return now >= run.attempt.extended_upload_deadline - reserve_seconds or not any(
+                index in self._presence.connected for index in self._list_failover_sites(now)
+            )
         liveness_timeout_seconds = run.attempt.settings.liveness_timeout_seconds
         if now < collection.started_at + _MIN_TIMEOUT_FACTOR * liveness_timeout_seconds:
             return False
         max_seconds = _BUSY_TIMEOUT_FACTOR * liveness_timeout_seconds
         if now < min(self._answered_at + timeout_seconds, collection.started_at + max_seconds):
             return False
-        return not any(
-            self._presence.was_failing_over(run.context.sample[position], now)
-            for position in collection.iterate_awaited(now)
-        )
+        return not self._list_failover_sites(now)
+
+    def _list_failover_sites(self, now: float) -> list[int]:
+        """Return the roster indexes of the awaited sites that a node's failure is delaying."""
+        sample = self.collection.view.context.sample
+        indexes = (sample[position] for position in self.collection.iterate_awaited(now))
+        return [index for index in indexes if self._presence.was_failing_over(index, now)]
 
     def _reset_stall(self) -> None:
         self._stalled_since = None

@@ -34,6 +34,8 @@ _MIN_BATCH_INTERVAL_FRACTION = 1 / 1000
 _SLOW_BATCH_INTERVAL_FRACTION = 1 / 100
 """Both are of the upload window. The second applies while the report of a narrow upload waits,
 because the round may end with that upload. Together, the three limit a run to 180 report tables."""
+_LATE_START_FRACTION = 1 / 4
+"""Of the time until the attempt's deadline. The later phases get the rest."""
 
 
 class ReportPlanner(PhasePlanner):
@@ -126,6 +128,8 @@ class ReportPlanner(PhasePlanner):
         attempt, index = run.attempt, run.context.sample[position]
         if self._is_collecting_again(now) and self._presence.was_failing_over(index, now):
             return True
+        if now < self._get_late_start_deadline():
+            return True
         if self._sufficient_since is None:
             return now < attempt.upload_deadline
         # Trainers that all overrun finish at about the same time, so the last get a grace.
@@ -149,6 +153,15 @@ class ReportPlanner(PhasePlanner):
             now < (deadline + attempt.upload_deadline) / 2
             and self._presence.was_failing_over(index, now)
         )
+
+    def _get_late_start_deadline(self) -> float:
+        """Return until when all sites are awaited if a failover has delayed the phase's start."""
+        run = self.collection.view
+        attempt, started_at = run.attempt, run.state.phase_started_at
+        if started_at < attempt.report_deadline:
+            return -math.inf
+        max_seconds = _LATE_START_FRACTION * (attempt.deadline - started_at)
+        return started_at + min(attempt.settings.liveness_timeout_seconds, max_seconds)
 
     def _is_collecting_again(self, now: float) -> bool:
         """Whether sites may still be repeating the reports that a lost leader held."""
@@ -299,7 +312,7 @@ class LimitsPlanner(PhasePlanner):
         if self._has_awaited_site(now):
             self._reset_stall()
             timeout_seconds = run.attempt.settings.liveness_timeout_seconds / 2
-            if not self._has_timed_out(timeout_seconds, run.attempt.upload_deadline, now):
+            if not self._has_timed_out(timeout_seconds, 0.0, now):
                 return None
         positions = set(list_positions(run.reporters)) - collection.pending
         if self._can_publish(view.state, positions):

@@ -31,8 +31,8 @@ class SetupPlanner(PhasePlanner):
             self._reset_stall()
             timeout_seconds = _PHASE_FRACTION * run.attempt.settings.upload_window_seconds
             # The later phases keep their time.
-            latest_end = run.attempt.upload_deadline - (2 if is_keys else 1) * timeout_seconds
-            if not self._has_timed_out(timeout_seconds, latest_end, now):
+            reserve_seconds = (2 if is_keys else 1) * timeout_seconds
+            if not self._has_timed_out(timeout_seconds, reserve_seconds, now):
                 return None
         if set_error := self._find_set_error():
             if not self._should_abort(now):

@@ -25,6 +25,8 @@ class UploadPlanner(PhasePlanner):
         self._majority_sent_at: float | None = None
         """When nodes had received half of the uploads."""
         self._limits_due_at = now
+        self._has_averted_abort = False
+        """Whether a late failover has extended the deadline again, to half of the time left."""
 
     def plan_step(self, view: StateView, now: float) -> Proposal | None:
         collection, run = self.collection, self.collection.view
@@ -45,6 +47,10 @@ class UploadPlanner(PhasePlanner):
         state = self._record_measurement(view.state, now)
         if proposal := self._freeze_survivors(state, run, now):
             return proposal
+        if not self._has_averted_abort and self._list_failover_sites(now):
+            self._has_averted_abort = True
+            collection.extended_deadline = run.attempt.get_extended_deadline(now)
+            return None
         if now < collection.common_upload_deadline and not self._has_stalled(now):
             return None
         return self._abort_without_survivors(state, list_positions(run.committed), now)
