@@ -223,15 +223,14 @@ def check_permanent_records(history):
 
 
 def check_confirmed_commands(history):
-    """The ledger holds each confirmed change exactly once, and each of its tasks has ended."""
+    """The ledger holds each confirmed command exactly once, and each of its tasks has ended."""
     commands, end = history.get_final_report("audit") or [], history.get_last_fault_end()
     counts, tags, tasks = Counter(), {}, get_tasks(history)
     for command in commands:
         values = command["values"]
         job = values.get("job", workload.DEFAULT_JOB)
         if command["command"] == "ChangeTag":
-            # A client whose reply was lost repeats its command, which then changes nothing.
-            counts["tag", job, values["version"]] += values["version"] != values["previous_version"]
+            counts["tag", job, values["version"]] += 1
             if values["previous_version"] != tags.get(job):
                 yield f"command {command['sequence_number']} does not follow tag {tags.get(job)}"
             tags[job] = values["version"]

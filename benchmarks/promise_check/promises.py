@@ -6,7 +6,7 @@ from itertools import pairwise, product
 
 import numpy as np
 import workload
-from history import FINAL_READER, decode_site_indexes, get_survivor_indexes
+from history import FINAL_READER, decode_sample, decode_site_indexes, get_survivor_indexes
 
 ACCURACY_FLOOR = 1e-5  # relative to the weighted mean of max|update|
 SLOW_LINK_ACCURACY_FLOOR = 1e-4
@@ -252,32 +252,44 @@ def iterate_rounds_with_minority_faults(history):
             yield entry, [fault.description for fault in faults]
 
 
+def list_absent_indexes(history, entry):
+    """Return the sites that were killed, closed or without budget in the round of `entry`."""
+    start = history.get_entries()[entry["version"] - 1]["published_at"] - OBSERVATION_SECONDS
+    absent = history.list_unavailable_sites(start, entry["published_at"])
+    absent |= list_spent_sites(history, entry["published_at"])
+    return set(map(workload.get_site_index, absent))
+
+
 def check_no_abort(history):
-    """P6: a round that overlaps only minority faults has one attempt."""
-    attempts = defaultdict(set)
+    """P6: a round that overlaps only minority faults has one attempt.
+
+    A task can spend the last budget of sites that are already in the sample. That excuses an abort
+    only if it leaves fewer than min_survivors of that attempt's sample.
+    """
+    attempts, samples = defaultdict(set), {}
     for record in history.audit:
         if record["event"] == "keys":
             attempts[record["base_version"] + 1].add(record["attempt"])
+            samples[record["attempt"]] = record["sample"]
     for entry, descriptions in iterate_rounds_with_minority_faults(history):
         version = entry["version"]
-        if attempts[version] and attempts[version - 1]:
-            count = max(attempts[version]) - max(attempts[version - 1])
-            # A task can spend the last budget of sites that are already in the sample.
-            if count > 1 and not list_spent_sites(history, entry["published_at"]):
-                yield f"version {version} took {count} attempts during {descriptions}"
+        if not (attempts[version] and attempts[version - 1]):
+            continue
+        spent = set(map(workload.get_site_index, list_spent_sites(history, entry["published_at"])))
+        for attempt in range(max(attempts[version - 1]) + 1, max(attempts[version])):
+            sample = set(decode_sample(samples[attempt])) if attempt in samples else set()
+            live_count = len(sample - list_absent_indexes(history, entry))
+            if not (sample & spent and live_count < history.get_min_survivors()):
+                yield f"attempt {attempt} of version {version} aborted during {descriptions}"
 
 
 def check_live_sites_counted(history):
     """P6: such a round counts each sampled site that has no bug and is never killed."""
     samples = history.get_final_samples()
-    entries = history.get_entries()
     for entry, descriptions in iterate_rounds_with_minority_faults(history):
-        start = entries[entry["version"] - 1]["published_at"] - OBSERVATION_SECONDS
-        absent = history.list_unavailable_sites(start, entry["published_at"])
-        absent |= list_spent_sites(history, entry["published_at"])
         sample = samples.get(entry["version"], ())
         expected = {i for i in sample if history.job in workload.list_jobs(workload.get_site_id(i))}
-        expected -= set(map(workload.get_site_index, absent))
+        expected -= list_absent_indexes(history, entry)
         has_bug = workload.get_bug(workload.BUGGY_SITE_INDEX, entry["version"] - 1)
         if has_bug and history.job != workload.PRIVATE_JOB:
             expected.discard(workload.BUGGY_SITE_INDEX)

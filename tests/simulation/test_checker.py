@@ -44,6 +44,8 @@ def create_round(version):
     )
     return [
         events.AttemptPlanned(version, (0, 1, 2, 3), is_feasible=True),
+        events.SiteDropped(version, 3, time=time - 5),
+        events.SiteReturned(3, time=time),
         *(events.UploadStarted(run, site) for site in range(4)),
         *(events.UploadReceived(run, site, b"upload") for site in range(3)),
         *(events.UploadCommitted(run, site) for site in range(3)),
@@ -75,19 +77,27 @@ def create_fault(replicas, start, stop, index=0, is_degradation=False):
     ]
 
 
-def create_abort(attempt, reason):
-    return events.AttemptEnded(replace(create_record(attempt, abort_reason=reason), base_version=2))
+def create_abort(attempt, reason, excluded_sites=()):
+    exclusions = {Exclusion.DISCONNECTED: pack_indexes(excluded_sites)}
+    record = create_record(attempt, abort_reason=reason)
+    return events.AttemptEnded(replace(record, base_version=2, exclusions=exclusions))
 
 
-NAMED_OUTLIER = [
-    *change_last(
-        events.AttemptEnded,
-        record=replace(
-            create_record(2, version=2), exclusions={Exclusion.OUTLIER: pack_indexes([3])}
-        ),
-    ),
-    events.BuggyUpdateProduced(2, 3),
-]
+def create_plan(attempt, **fields):
+    return events.AttemptPlanned(attempt, (0, 1, 2, 3), True, **fields)
+
+
+def omit_live_site(exclusion=Exclusion.MISSED_DEADLINE, **plan_fields):
+    """Version 2 omits site 3, which has not dropped out of that attempt."""
+    record = replace(create_record(2, version=2), exclusions={exclusion: pack_indexes([3])})
+    return [
+        replace(event, **plan_fields) if isinstance(event, events.AttemptPlanned) else event
+        for event in change_last(events.AttemptEnded, record=record)
+        if not (isinstance(event, events.SiteDropped) and event.attempt == 2)
+    ]
+
+
+NAMED_OUTLIER = [*omit_live_site(Exclusion.OUTLIER), events.BuggyUpdateProduced(2, 3)]
 OUTLIER_ABORT = [
     *CORRECT,
     events.BuggyUpdateProduced(3, 0),
@@ -101,23 +111,71 @@ OUTLIER_ABORT = [
 def create_opened_vector(attempt, survivors, base_model_digest=b""):
     run = f"run-{attempt}".encode()
     return [
-        events.SurvivorsProposed(run, 2, frozenset(survivors), base_model_digest),
+        events.SurvivorsProposed(
+            run, 2, frozenset(survivors), base_model_digest, time=100.0 * attempt
+        ),
         events.SharesRevealed(run, 1, b"\xff", b"\xff", opens_vector=True),
         create_abort(attempt, AbortReason.DEADLINE_PASSED),
     ]
 
 
-def create_deferral(attempt, base_version):
+def create_deferral(attempt, base_version, has_delayed_uploads=True):
     """The attempt ends with `uploads_deferred` during a fault of one replica."""
     record = create_record(attempt, abort_reason=AbortReason.UPLOADS_DEFERRED)
     return [
         *create_fault("a", record.opened_at + 2, record.opened_at + 4, index=attempt),
+        create_plan(attempt, has_delayed_uploads=has_delayed_uploads),
         events.AttemptEnded(replace(record, base_version=base_version)),
     ]
 
 
-MISSED_FLOOR = [*CORRECT, *create_fault("a", 302, 304), create_abort(3, AbortReason.MISSED_FLOOR)]
+def create_missed_floor(reporters, excluded_sites, dropped_sites):
+    return [
+        *CORRECT,
+        *create_fault("a", 302, 304),
+        create_plan(3),
+        *(events.StepFinished(3, site, "report") for site in reporters),
+        *(events.SiteDropped(3, site) for site in dropped_sites),
+        create_abort(3, AbortReason.MISSED_FLOOR, excluded_sites),
+    ]
+
+
+MISSED_FLOOR = create_missed_floor(range(4), [0], [])
+RETRY_ABORT = [
+    *CORRECT,
+    *create_opened_vector(3, range(3)),
+    *create_fault("a", 402, 404),
+    create_plan(4),
+    create_abort(4, AbortReason.RETRY_RULE),
+]
 INJECTED_VIOLATIONS = {
+    **{
+        f"live_site_is_{exclusion}": (
+            omit_live_site(exclusion),
+            "P6: version 2 omits the live sites=[3]",
+        )
+        for exclusion in Exclusion
+    },
+    "abort_without_a_fault": (
+        [*CORRECT, create_plan(3), ABORT],
+        "P6: attempt 3 aborted with too_few_survivors although no replica",
+    ),
+    "first_deferral_without_a_slow_link_or_a_long_trainer": (
+        create_deferral(1, 0, has_delayed_uploads=False),
+        "P6: attempt 1 aborted with uploads_deferred",
+    ),
+    "missed_floor_after_a_dropout_before_the_report": (
+        create_missed_floor([1, 2, 3], [0], [0]),
+        "P6: attempt 3 aborted with missed_floor",
+    ),
+    "missed_floor_with_a_live_site_cut_off": (
+        create_missed_floor(range(4), [0, 1], [0]),
+        "P6: attempt 3 aborted with missed_floor",
+    ),
+    "retry_abort_although_the_opened_set_is_available": (
+        [*RETRY_ABORT, events.SiteDropped(4, 3)],
+        "P6: attempt 4 aborted with retry_rule",
+    ),
     "double_count": (
         change_last(events.AccuracyMeasured, max_abs_error=2e-6),
         "P2: version 2 differs from the average",
@@ -242,7 +300,7 @@ INJECTED_VIOLATIONS = {
         "P7: the vector of run",
     ),
     "unnamed_outlier": (
-        [*CORRECT, events.BuggyUpdateProduced(2, 3)],
+        [*omit_live_site(), events.BuggyUpdateProduced(2, 3)],
         "P7: attempt 2 does not name the buggy site 3",
     ),
     "outlier_costs_an_attempt": (OUTLIER_ABORT, "P7: buggy sites cost attempt 3"),
@@ -259,7 +317,15 @@ ALLOWED = {
         *OUTLIER_ABORT,
         events.AttemptPlanned(3, (0, 1, 2, 3), is_feasible=False),
     ],
-    "missed_floor_after_a_dropout": [*MISSED_FLOOR, events.SiteDropped(3, 0)],
+    "missed_floor_after_a_dropout": create_missed_floor(range(4), [0], [0]),
+    "site_with_too_slow_a_link": omit_live_site(slow_sites=(3,)),
+    "site_without_the_frozen_part": omit_live_site(
+        Exclusion.FROZEN_PART_PENDING, has_frozen_part=True
+    ),
+    "site_that_has_not_returned": [
+        event for event in omit_live_site() if not isinstance(event, events.SiteReturned)
+    ],
+    "site_omitted_after_an_outage": [*omit_live_site(), *create_fault("ab", 190, 195)],
     "sums_on_two_bases": [
         *CORRECT,
         *create_opened_vector(3, range(8)),
@@ -270,12 +336,7 @@ ALLOWED = {
         *create_opened_vector(3, range(8)),
         *create_opened_vector(4, range(5)),
     ],
-    "retry_abort_after_an_opened_vector": [
-        *CORRECT,
-        *create_opened_vector(3, range(4)),
-        *create_fault("a", 402, 404),
-        create_abort(4, AbortReason.RETRY_RULE),
-    ],
+    "retry_abort_after_an_opened_vector": [*RETRY_ABORT, events.SiteDropped(4, 0)],
     "abort_without_majority": [
         *CORRECT,
         *create_fault("a", 302, 306),
@@ -298,11 +359,6 @@ def test_injected_violation_is_reported(name):
     violations = check_history(events.History(history), LIMITS)
 
     assert any(violation.startswith(expected_prefix) for violation in violations), violations
-
-
-@pytest.mark.xfail(strict=True, reason="TEST-8: the checker does not ask for the abort's cause")
-def test_first_deferral_without_a_slow_link_or_a_long_trainer_is_reported():
-    assert check_history(events.History(ALLOWED["deferral_in_the_first_round"]), LIMITS)
 
 
 @pytest.mark.parametrize("name", ALLOWED)

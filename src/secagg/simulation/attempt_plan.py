@@ -25,6 +25,8 @@ _LAST_EARLIER_DROPOUT: dict[FaultPhase, DropoutPhase] = {
 }
 _FULL_WIDTH_BITS = 32
 """The plan sets the width of an upload, so this only overestimates the usual one."""
+_NARROW_BITS = 24
+"""A slow link's upload, with a margin for the variation of its rate."""
 
 
 class AttemptPlan:
@@ -36,6 +38,7 @@ class AttemptPlan:
         self._dropouts = population.draw_dropouts(context.descriptor.attempt, context.sample)
         self._bugs = population.draw_bugs(context.descriptor.base_version, context.sample)
         self.base_version = context.descriptor.base_version
+        self._download_bits = 16 if self.base_version else 32
         self.sample, self.run = context.sample, context.digest
         self.lost_sites: set[int] = set()
         """The sampled sites that have been lost with their region, or through another job."""
@@ -46,12 +49,11 @@ class AttemptPlan:
 
         A lost site is a survivor if it is among `committed_sites`.
         """
-        down_bits = 16 if self.base_version else 32
         survivors = np.array(
             [
                 (site in committed_sites or self._is_present(site, "mid_upload"))
                 and site not in self._bugs
-                and self._can_finish(site, down_bits, _FULL_WIDTH_BITS)
+                and self._can_finish(site, self._download_bits, _FULL_WIDTH_BITS)
                 for site in self._context.sample
             ]
         )
@@ -60,6 +62,33 @@ class AttemptPlan:
             self._context.find_survivor_error(survivors) is None
             and member_count >= self._context.parameters.threshold
         )
+
+    def list_slow_sites(self) -> tuple[int, ...]:
+        """Return the sites that cannot finish in time, whatever the other sites do."""
+        return tuple(
+            site
+            for site in self.sample
+            if self._compute_seconds(site, self._download_bits, _NARROW_BITS) > self._site_seconds
+        )
+
+    def has_delayed_uploads(self) -> bool:
+        """Whether an upload on a limited link would be late if it followed the last training."""
+        report_seconds = max(
+            self._compute_seconds(site, self._download_bits, 0) for site in self.sample
+        )
+        upload_durations = (
+            self._compute_seconds(site, 0, _FULL_WIDTH_BITS) - self._compute_seconds(site, 0, 0)
+            for site in self.sample
+        )
+        return any(
+            seconds > 0 and report_seconds + seconds > self._site_seconds
+            for seconds in upload_durations
+        )
+
+    @property
+    def _site_seconds(self) -> float:
+        """The upload window without the small sums."""
+        return self._settings.upload_window_seconds - self._settings.liveness_timeout_seconds
 
     def create_progress(self, phase: FaultPhase) -> PhaseProgress:
         is_committee_phase = phase.endswith(("confirm", "reveal"))
@@ -84,6 +113,9 @@ class AttemptPlan:
         return not dropout or DROPOUT_PHASES.index(dropout.phase) > DROPOUT_PHASES.index(last_phase)
 
     def _can_finish(self, site: int, down_bits: int, up_bits: int) -> bool:
-        sizes = (self._parameter_count * bits // 8 for bits in (down_bits, up_bits))
-        seconds = self._population.compute_min_round_seconds(site, *sizes)
+        seconds = self._compute_seconds(site, down_bits, up_bits)
         return seconds <= self._settings.upload_window_seconds
+
+    def _compute_seconds(self, site: int, down_bits: int, up_bits: int) -> float:
+        sizes = (self._parameter_count * bits // 8 for bits in (down_bits, up_bits))
+        return self._population.compute_min_round_seconds(site, *sizes)

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 from secagg.protocol.operations import AbortReason
 from secagg.simulation.records import history as events
+from secagg.simulation.records.causes import RecordedCauses
 from secagg.simulation.records.history import History
 from secagg.simulation.records.isolation import can_isolate_sites
 from secagg.simulation.records.outlier_checks import check_outliers
@@ -53,6 +54,7 @@ def select_accuracy_floor(scenario: Scenario, round_seconds: float) -> float:
 
 
 def check_history(history: History, limits: Limits) -> list[str]:
+    causes = RecordedCauses(history, _list_outage_attempts(history, limits))
     checks = (
         ("P1", _check_chain(history)),
         ("P1", _check_durability(history, limits)),
@@ -62,8 +64,8 @@ def check_history(history: History, limits: Limits) -> list[str]:
         ("P3", _check_changed_sites(history)),
         ("P4", _check_outcomes(history, limits)),
         ("P5", _check_read_order(history)),
-        ("P6", _check_fault_tolerance(history, limits)),
-        ("P7", check_outliers(history, _list_excused_attempts(history, limits))),
+        ("P6", _check_fault_tolerance(history, causes)),
+        ("P7", check_outliers(history, causes.excused_attempts)),
         ("run", (event.message for event in history.list_events(events.RunFailed))),
     )
     return list(dict.fromkeys(f"{name}: {text}" for name, texts in checks for text in texts))
@@ -226,50 +228,34 @@ def _check_read_order(history: History) -> Iterator[str]:
         highest_versions[read.site] = max(highest, read.version)
 
 
-def _check_fault_tolerance(history: History, limits: Limits) -> Iterator[str]:
+def _check_fault_tolerance(history: History, causes: RecordedCauses) -> Iterator[str]:
     audits = {audit.run: audit for audit in history.list_events(events.VersionAudited)}
     survivor_sets = {run: set(audit.survivors) for run, audit in audits.items()}
     for upload in history.list_events(events.UploadCommitted):
         if upload.run in audits and upload.site not in survivor_sets[upload.run]:
             version = audits[upload.run].version
             yield f"version {version} lost the committed upload of site {upload.site}"
-    excused_attempts = _list_excused_attempts(history, limits)
     fault_intervals = _list_fault_intervals(history, 1, 0.0)
     for record in history.list_records():
-        if (
-            record.abort_reason
-            and record.attempt not in excused_attempts
-            and _overlaps_any((record.opened_at, record.ended_at), fault_intervals)
-        ):
-            yield (
-                f"attempt {record.attempt} aborted with {record.abort_reason} "
-                "although only a minority of replicas had failed"
-            )
+        is_disturbed = _overlaps_any((record.opened_at, record.ended_at), fault_intervals)
+        if record.abort_reason and record.attempt not in causes.excused_attempts:
+            prefix = f"attempt {record.attempt} aborted with {record.abort_reason}"
+            if is_disturbed:
+                yield f"{prefix} although only a minority of replicas had failed"
+            elif record.attempt in causes.plans:
+                yield f"{prefix} although no replica had failed"
+    for audit in audits.values():
+        if sites := causes.list_cut_off_sites(audit):
+            yield f"version {audit.version} omits the live sites={sites}"
 
 
-def _list_excused_attempts(history: History, limits: Limits) -> set[int]:
-    """Return the attempts whose abort the scenario, an outage or an opened vector explains."""
-    plans = history.list_events(events.AttemptPlanned)
-    attempts = {plan.attempt for plan in plans if not plan.is_feasible}
-    attempts_with_dropouts = {item.attempt for item in history.list_events(events.SiteDropped)}
-    opened_versions = {version for version, _ in _list_opened_vectors(history)}
+def _list_outage_attempts(history: History, limits: Limits) -> set[int]:
     outages = _list_fault_intervals(history, limits.majority_size, RECOVERY_SECONDS)
-    aborted_versions: set[int] = set()
-    has_deferred = False
-    for record in history.list_records():
-        reason = record.abort_reason
-        is_opened = record.base_version in aborted_versions & opened_versions
-        is_deferral = reason is AbortReason.UPLOADS_DEFERRED
-        if (
-            _overlaps_any((record.opened_at, record.ended_at), outages)
-            or (reason is AbortReason.MISSED_FLOOR and record.attempt in attempts_with_dropouts)
-            or (reason is AbortReason.RETRY_RULE and is_opened)
-            or (is_deferral and record.base_version == 0 and not has_deferred)
-        ):
-            attempts.add(record.attempt)
-        aborted_versions.add(record.base_version)
-        has_deferred |= is_deferral
-    return attempts
+    return {
+        record.attempt
+        for record in history.list_records()
+        if _overlaps_any((record.opened_at, record.ended_at), outages)
+    }
 
 
 def _list_fault_intervals(

@@ -161,6 +161,11 @@ class AttemptPlanned(Event, frozen=True):
     attempt: int
     sample: tuple[int, ...]
     is_feasible: bool
+    slow_sites: tuple[int, ...] = ()
+    """Those whose own transfers and training exceed the upload window."""
+    has_delayed_uploads: bool = False
+    """Whether the slowest upload would exceed that window if it followed the last training."""
+    has_frozen_part: bool = False
 
 
 class AttemptEnded(Event, frozen=True):
