@@ -7,5 +7,6 @@
 - **Fix:** Uplink probes may grow to a sixteenth of the upload, up to 128 KiB. A smaller probe that is about to be enlarged does not set the rate, unless it shows a fast link.
   A larger `RATE_MARGIN` was rejected without a trial, because it would bring back unnecessary early plans on every link.
 - **Cost:** For uploads of 256 KiB to 8 MiB on slow links, the probes take up to a third of an upload instead of a tenth, and the first rate comes about 2 s later. They end when the upload starts.
-- **Open:** A burst of about a quarter of the largest probe still overstates the rate enough for a miss. The rate between two probe sizes would cancel it, but is noisy and was not tried.
-- **Test:** `test_slow_site_whose_uplink_allows_a_burst_is_counted`, with the real timing decision. Its last case is expected to fail.
+- **A larger burst:** A quarter of the largest probe still overstated the rate enough for a miss. A slow uplink's rate is now at most that of the bytes between the last two probe sizes, which cancels the burst.
+  A difference of two durations is noisy, so it may only lower the estimate, and at most to half of the proven rate. A burst as large as the largest probe remains invisible until a transfer measures the link.
+- **Test:** `test_slow_site_whose_uplink_allows_a_burst_is_counted`, with the real timing decision.

@@ -72,18 +72,7 @@ def test_first_round_defers_its_uploads_and_later_rounds_end_with_the_long_train
 
 @pytest.mark.parametrize(
     ("burst_bytes", "training_seconds"),
-    [
-        (6_000, 38),
-        (10_000, 38),
-        (16_000, LONG_SECONDS),
-        pytest.param(
-            16_000,
-            38,
-            marks=pytest.mark.xfail(
-                strict=True, reason="PROM-118: the burst is a quarter of the largest probe"
-            ),
-        ),
-    ],
+    [(6_000, 38), (10_000, 38), (16_000, LONG_SECONDS), (16_000, 38)],
 )
 def test_slow_site_whose_uplink_allows_a_burst_is_counted(burst_bytes, training_seconds):
     """The burst is a large part of the smallest probe, which then overstates the rate."""

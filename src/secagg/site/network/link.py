@@ -382,7 +382,7 @@ class Direction:
                 self._state.prober = self
                 if not self.needs_probes or self._state.queue.is_busy:
                     return
-                rate, proven_rate, max_rate, is_preliminary = await anext(probes)
+                rate, proven_rate, max_rate, is_preliminary, marginal_rate = await anext(probes)
                 if self._state.byte_count != byte_count:
                     max_rate = math.inf
                 # Each direction has half of the time, and the link may become slower.
@@ -394,6 +394,8 @@ class Direction:
                     settings.upload_window_seconds, (transfer_size, proven_rate)
                 ):
                     rate = min(rate, _MAX_UPLINK_LATENCY_FACTOR * proven_rate)
+                    # A small difference between two durations is unreliable, hence the floor.
+                    rate = min(rate, max(marginal_rate, proven_rate / RATE_VARIATION))
                 # The leader acts on the first reported rate, so that one must be reliable.
                 is_due = self.rate > 0 or 2 * probe_count >= PROBE_COUNT
                 if is_fast or (is_due and not (is_preliminary and self._is_buffered)):

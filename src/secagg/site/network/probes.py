@@ -39,6 +39,8 @@ class ProbeResult(NamedTuple):
     """An upper bound, without the round trips of TCP's slow start; infinite while unknown."""
     is_preliminary: bool
     """Whether a burst may explain the rate, and the next probe is larger."""
+    marginal_rate: float
+    """Of the bytes beyond the previous probe size, which no burst speeds up; or infinity."""
 
 
 async def send_upload_probe(
@@ -94,6 +96,7 @@ async def iterate_probes(
     node delays empty requests too, so `max_rate` discounts that load like a long path.
     """
     latencies, seconds, sample_count = [], math.inf, 0
+    previous_size, previous_seconds = 0, math.inf
     for index in range(PROBE_COUNT):
         latencies.append(await time_probe(0))
         sample_count += 1
@@ -106,14 +109,17 @@ async def iterate_probes(
         # The first latency may include a handshake.
         is_too_short = seconds < SAMPLE_SECONDS or (index > 0 and link_seconds < seconds / 4)
         is_enlarged = is_too_short and size < max_size and index < PROBE_COUNT // 2
+        extra_seconds = seconds - previous_seconds
         yield ProbeResult(
             # Load or a handshake may overstate the latency.
             rate=size / max(seconds - min(latencies), seconds / 4),
             proven_rate=size / seconds,
             max_rate=size / link_seconds if is_conclusive else math.inf,
             is_preliminary=is_enlarged and size < _BURST_PROBE_BYTES,
+            marginal_rate=(size - previous_size) / extra_seconds if extra_seconds > 0 else math.inf,
         )
         if is_enlarged:
+            previous_size, previous_seconds = size, seconds
             # On a slow link, the full factor would make each further probe take several seconds.
             size = min((2 if 2 * seconds > SAMPLE_SECONDS else _GROWTH_FACTOR) * size, max_size)
             seconds, sample_count = math.inf, 0
