@@ -6,5 +6,7 @@
 - **Fix:** No report is awaited beyond twice the last attempt's small sums and publication before the deadline, unless its trainer's own deadline is later. Until a publication is measured, the sample's and the model's sizes give its duration.
   Counting the small sums in the reserve was rejected, because it would shorten the upload window of every round between regions by about 20 s.
 - **Cost:** The first attempt of 6,000 sites with 2M parameters has a window of 260 s instead of 285 s. The main job's is unchanged.
-- **Not done:** The first estimate ignores the distance between replicas. Neither run was repeated at its full size.
-- **Tests:** `test_hung_trainer_is_awaited_only_while_slow_small_sums_still_fit`, `test_first_reserve_grows_with_the_sample`.
+- **Distance:** Between distant replicas, the first estimate adds 30 round trips to the farthest one, and the model at 15 MB/s. At about 200 ms, a hung trainer had aborted a first attempt of 30 s with `deadline_passed`.
+  The main job's first window at 80 ms is 2 s shorter.
+- **Limit:** The reserve is at most a third of the round. At about 400 ms, the phases after the last report take 25 s, so a hung trainer still aborts a round of 60 s. Neither run was repeated at its full size.
+- **Tests:** `test_hung_trainer_is_awaited_only_while_slow_small_sums_still_fit`, `test_first_reserve_grows_with_the_sample`, `test_first_attempt_leaves_time_to_publish_between_distant_replicas`.

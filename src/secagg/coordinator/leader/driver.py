@@ -396,6 +396,11 @@ class Driver:
         return seconds_left if seconds_left > 0 else None
 
     async def _run_planner(self) -> Proposal | UnmaskJob | None:
+        peers = self._services.peers
+        self.leader.scheduler.round_trip_seconds = max(
+            (peers.distances.get_round_trip_seconds(node.name) for node in peers.config.replicas),
+            default=0.0,
+        )
         if self._may_compute_long():
             # Only this task modifies the leader, and it waits for the thread.
             return await asyncio.to_thread(self.leader.plan_step, self._get_time())

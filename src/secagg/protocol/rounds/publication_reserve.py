@@ -25,6 +25,9 @@ _MAX_RESERVE_FRACTION = 1 / 3
 _SECONDS_PER_SITE, _UNMASKING_RATE = 1 / 500, 12e9
 """The rate is in bytes of the model a second. They give 5 s for the main job, and 16 s for 6,000
 sites with 2M parameters, which have taken 2 s and 7 to 23 s on one machine."""
+_ROUND_TRIP_COUNT, _DISTANT_BYTES_PER_SECOND = 30, 15e6
+"""What distant replicas add: the commits and the committee's phases, and the transfers of the last
+checkpoint and the delta. At 80 ms the main job gets 13 s, and has taken 9 to 20 s."""
 _SMALL_SUM_PHASES = (*SUM_CONFIRM_PHASES.values(), *SUM_REVEAL_PHASES.values())
 _FAILOVER_SLOWDOWN = 2.0
 """Of the phases after the last report, while the remaining replicas carry the whole load."""
@@ -39,11 +42,17 @@ def record_publication(state: ClusterState, run: Run, now: float) -> ClusterStat
     return replace(state, publication_seconds=durations)
 
 
-def _predict_publication_seconds(state: ClusterState, sample_size: int) -> float:
-    """Until one is measured, the duration follows from the secrets and the masks of the sample."""
+def _predict_publication_seconds(
+    state: ClusterState, sample_size: int, round_trip_seconds: float = 0.0
+) -> float:
+    """Until one is measured, the duration follows from the sample, the model and the distance."""
     if state.publication_seconds:
         return statistics.median_low(state.publication_seconds)
-    return sample_size * (_SECONDS_PER_SITE + state.base_manifest.model.size / _UNMASKING_RATE)
+    model_size = state.base_manifest.model.size
+    seconds = sample_size * (_SECONDS_PER_SITE + model_size / _UNMASKING_RATE)
+    if round_trip_seconds:
+        seconds += _ROUND_TRIP_COUNT * round_trip_seconds + model_size / _DISTANT_BYTES_PER_SECOND
+    return seconds
 
 
 def get_latest_report_time(state: ClusterState, attempt: Attempt, sample_size: int) -> float:
@@ -60,13 +69,18 @@ def get_latest_report_time(state: ClusterState, attempt: Attempt, sample_size: i
     )
 
 
-def get_extra_reserve_seconds(state: ClusterState, sample_size: int = 0) -> float:
-    """Return how much earlier than in its settings the open or next upload window ends."""
+def get_extra_reserve_seconds(
+    state: ClusterState, sample_size: int = 0, round_trip_seconds: float = 0.0
+) -> float:
+    """Return how much earlier than in its settings the open or next upload window ends.
+
+    `round_trip_seconds` is from the leader to the farthest replica, or 0 within one region.
+    """
     if state.attempt is not None:
         return state.attempt.extra_reserve_seconds
     settings = state.settings
     reserve_seconds = min(
-        _RESERVE_FACTOR * _predict_publication_seconds(state, sample_size),
+        _RESERVE_FACTOR * _predict_publication_seconds(state, sample_size, round_trip_seconds),
         _MAX_RESERVE_FRACTION * settings.round_seconds,
     )
     return max(0.0, reserve_seconds - (settings.round_seconds - settings.upload_window_seconds))

@@ -33,6 +33,7 @@ from secagg.protocol.rounds.joint_draw import (
 from secagg.protocol.rounds.link_sharing import compute_load
 from secagg.protocol.rounds.pacing import SLOW_FRACTION
 from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.publication_reserve import get_extra_reserve_seconds
 from secagg.protocol.rounds.retry_sample import RetrySampleCheck
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.transitions import Proposal
@@ -178,6 +179,8 @@ class Scheduler:
         self.waiting_reason: str | None = None
         self.prefetch_seconds = 0.0
         """While the opening waits long for slow links, the others' downloads spread over this."""
+        self.round_trip_seconds = 0.0
+        """To the farthest replica, or 0 within one region. The caller keeps it current."""
         self._presence, self._generator = presence, generator
         self._due_since: float | None = None
         self._attempt_count = 0
@@ -237,6 +240,7 @@ class Scheduler:
             report_deadline,
             may_plan_early=not deferred_sample and _can_plan_early(view),
             is_deferred=deferred_sample is not None,
+            round_trip_seconds=self.round_trip_seconds,
         )
         state = proposal.state
         slot_at = self.joint_draw.align_slot(state.job, state.job_names, state.slot_at or now, now)
@@ -381,7 +385,10 @@ class Scheduler:
 
     def _get_report_seconds(self, view: StateView, sample: list[int], now: float) -> float:
         connected, last_upload = self._list_ready_sites(view, now), view.state.last_upload
-        return view.expected_pacing.get_report_seconds(
+        distance_seconds = get_extra_reserve_seconds(
+            view.state, len(sample), self.round_trip_seconds
+        ) - get_extra_reserve_seconds(view.state, len(sample))
+        return view.expected_pacing.shorten_window(distance_seconds).get_report_seconds(
             [self._presence.get_report(index) for index in sample if index in connected],
             last_upload.seconds if last_upload else 0.0,
         )

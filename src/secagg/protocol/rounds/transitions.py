@@ -125,6 +125,7 @@ def open_attempt(
     *,
     may_plan_early: bool = False,
     is_deferred: bool = False,
+    round_trip_seconds: float = 0.0,
 ) -> Proposal:
     """`is_deferred`: `sample` is `RetryState.deferred_sample`, so the announced one stays next."""
     descriptor = Descriptor(
@@ -148,7 +149,7 @@ def open_attempt(
         roster=state.roster,
         signed_incarnation=state.signed_incarnation,
         run=Run(descriptor=encode(descriptor), phase_start_times={Phase.KEYS: now}),
-        extra_reserve_seconds=get_extra_reserve_seconds(state, len(sample)),
+        extra_reserve_seconds=get_extra_reserve_seconds(state, len(sample), round_trip_seconds),
     )
     slot_at, period = state.slot_at, state.settings.round_seconds
     if slot_at is None or state.settings.back_to_back:
