@@ -174,27 +174,47 @@ def run_mixed_faults(world):
     _run_transient_faults(world, NODE_FAULTS, is_minority_only=False)
 
 
-@mock.patch.object(EarlyPlanTiming, "is_plan_due", lambda timing: True)
-def run_early_plan(world, run_faults=run_minority_faults, late_scale=1.0):
-    """A slow uplink beside a long trainer, so that the faults hit uploads under an early plan.
-
-    The plan is forced, so that the window leaves time for the faults. Half of the schedules have an
-    outlier. `late_scale` changes all updates after the first round.
-    """
-    generator, workload, checker = world.generator, world.workload, world.checker
+def _add_long_trainer(world, training_seconds, upload_seconds):
+    """Another site needs `upload_seconds` at 32 bits a value. Half of the runs have an outlier."""
+    generator, workload = world.generator, world.workload
     slow_site, long_trainer, outlier = generator.sample(range(len(world.sites)), 3)
 
     async def delay_result(result):
-        await asyncio.sleep(_LONG_TRAINING_SECONDS)
+        await asyncio.sleep(training_seconds)
         return result
 
     workload.bugs_by_site[long_trainer] = delay_result
     if generator.random() < 0.5:
-        workload.scales_by_site[outlier], checker.faulty_sites = 1e6, {outlier}
+        workload.scales_by_site[outlier], world.checker.faulty_sites = 1e6, {outlier}
+    upload_size = 4 * world.layout.parameter_count
+    world.sites[slow_site].uplink.bytes_per_second = upload_size / upload_seconds
+
+
+def run_timed_early_plan(world):
+    """The leader itself must plan early in time, with faults before, at or after that decision."""
+    checker, round_seconds = world.checker, world.layout.round_seconds
+    _add_long_trainer(world, 0.65 * round_seconds, 0.53 * round_seconds)
+    checker.max_error, checker.allowed_abort_reasons = 2e-4, {AbortReason.UPLOADS_DEFERRED}
+    world.wait_for_version(1, 2 * round_seconds)
+    checker.allowed_abort_reasons = set()
+    world.run_for(world.generator.choice([0, 0.2, 0.6]) * round_seconds)
+    run_minority_faults(world)
+    records = (record for record in checker.attempts if record.version == 2)
+    require(next(records).has_early_plan, "liveness: no early plan")
+
+
+@mock.patch.object(EarlyPlanTiming, "is_plan_due", lambda timing: True)
+def run_early_plan(world, run_faults=run_minority_faults, late_scale=1.0):
+    """A slow uplink beside a long trainer, so that the faults hit uploads under an early plan.
+
+    The plan is forced, so that most of the window is left for the faults. `late_scale` changes all
+    updates after the first round.
+    """
+    generator, workload, checker = world.generator, world.workload, world.checker
+    _add_long_trainer(world, _LONG_TRAINING_SECONDS, 8)
     if late_scale != 1:
         workload.scales_by_version = dict.fromkeys(range(1, _MAX_VERSION), late_scale)
         checker.allowed_abort_reasons = {AbortReason.EARLY_PLAN_MISMATCH}
-    world.sites[slow_site].uplink.bytes_per_second = 4 * world.layout.parameter_count / 8
     world.wait_for_version(1, world.layout.round_seconds)
     is_early = world.run_for(
         _LONG_TRAINING_SECONDS,
@@ -457,6 +477,7 @@ KINDS = {
     "varying_links": (run_varying_links, _LARGE_MODEL),
     "slow_uploads": (run_slow_uploads, {**_LARGE_MODEL, "replica_count": 3}),
     "early_plan": (run_early_plan, _EARLY_LAYOUT),
+    "timed_early_plan": (run_timed_early_plan, {**_EARLY_LAYOUT, **_LARGE_MODEL}),
     "early_plan_mixed": (
         functools.partial(run_early_plan, run_faults=run_mixed_faults),
         _EARLY_LAYOUT,

@@ -87,3 +87,4 @@ def test_random_training_times_defer_only_uploads_that_a_long_trainer_delays(see
         assert not deferred.exclusions and not last_record.exclusions
         slow_site_seconds = seconds_by_site.pop(0)
         assert max(seconds_by_site.values()) > max(slow_site_seconds, 24)
+        pytest.xfail("PROM-89: the first round is expected to take one attempt")

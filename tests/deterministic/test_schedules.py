@@ -27,6 +27,7 @@ SEED_COUNTS = {
     "varying_links": 10,
     "slow_uploads": 15,
     "early_plan": 10,
+    "timed_early_plan": 6,
     "early_plan_mixed": 4,
     "early_plan_mismatch": 2,
     "faulty_site": 20,
@@ -113,6 +114,7 @@ def test_faults_reach_every_phase(fault):
         (faults.slow_down_disk, True, 3, 2),
         (faults.slow_down_disk, True, 5, 0),
         (added_time.throttle_link, False, 5, 0),
+        (added_time.throttle_link, True, 3, 20),
     ],
     ids=lambda value: getattr(value, "__name__", None),
 )

@@ -522,7 +522,7 @@ class TestRetryAfterAnOpenedVector:
 
         assert list_reasons(cluster.run_round(3)) == [None]
 
-    @pytest.mark.parametrize("seed", range(2))
+    @pytest.mark.parametrize("seed", range(20))
     def test_eight_failed_publications_with_dropouts_leave_a_permitted_set(self, seed):
         cluster, generator = (
             create_cluster(40, 21, seed, max_colluding_sites=1),

@@ -123,6 +123,25 @@ def test_no_set_is_forgotten_when_the_state_is_full():
     assert full_rule.is_permitted(site_sets[0]) and len(full_rule.revealed_sets) < 140
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="TEST-9: opened vectors use up the common sites"
+)
+def test_each_of_many_retries_has_a_permitted_set():
+    """In each retry, 7% of the sites are absent from the start and 7% drop out later."""
+    context = create_context([str(index) for index in range(40)], min_survivors=21)
+    for seed in range(20):
+        generator, revealed_sets = random.Random(seed), [set(range(40))]
+        for _ in range(8):
+            participants = {index for index in range(40) if generator.random() < 0.93}
+            live = {index for index in sorted(participants) if generator.random() < 0.93}
+
+            survivors = select_reporters(context, revealed_sets, live, seed)
+
+            assert survivors is not None, f"{seed=}, opened_count={len(revealed_sets)}"
+            assert RetryRule(context, create_sums(revealed_sets)).is_permitted(survivors)
+            revealed_sets.append(survivors)
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_leader_finds_a_set_whenever_the_rule_permits_one(seed):
     generator, feasible_count = random.Random(seed), 0
