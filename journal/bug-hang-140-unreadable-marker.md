@@ -7,3 +7,5 @@
 - **Test:** `tests/site/test_success_marker.py`.
 - **Cost:** None. With pending state files and a nonempty unreadable marker, calls still fail with an error that names it,
   because discarding those files could lose a successful call's state. Deleting the marker discards them.
+- **The remainder is a limit.** Only the marker says whether the pending files are those of a successful call. Committing them can train from a failed call's state, and discarding them can lose a counted call's.
+  Each call reads the marker again, so the site resumes when the disk does. `docs/site/failures.md` states it.

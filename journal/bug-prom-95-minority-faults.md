@@ -6,9 +6,12 @@
 
 ## A throttled follower in a round of 8 s
 
-Since the fix of HANG-132, `test_degradation_costs_no_site_in_a_short_round` fails for `slow_down_link` with seed 3. That is 1 of 32 runs over seeds 0 to 15; 0.4.0 fails none.
+Since the fix of HANG-132, `test_degradation_costs_no_site_in_a_short_round` failed for `slow_down_link` with seed 3. That is 1 of 32 runs over seeds 0 to 15; 0.4.0 fails none.
 The fix was kept, because without it one failing leader can stop the cluster.
 
 The follower counts as lost 3.2 s after the fault. That verdict needs another 0.9 s to reach its site over the throttled link, and the phase `shares` has reached its `latest_end` 40 ms earlier.
-Before, the site's shares arrived 0.2 s ahead of that limit. `_has_timed_out` ignores a failover at `latest_end`, although the site's upload deadline allows for it.
-Moving `latest_end` by the same extension is the likely fix, and has not been tried. Seed 3 is an expected failure, and seed 4 was added.
+Before, the site's shares arrived 0.2 s ahead of that limit. `_has_timed_out` ignored a failover at `latest_end`, although the site's upload deadline allows for it.
+
+**Fix:** A connected site that is failing over now gets the extension in the phases `keys`, `shares` and `limits` too. A disconnected one does not, because a new leader takes every dead site for one that is failing over.
+The report phase can then start after the upload deadline, where it used to abort at once, so a late one gets a quarter of the remaining time.
+`test_silent_link_of_a_missing_site_extends_a_setup_phase` therefore expects 4.0 s instead of 2.88 s.
