@@ -116,7 +116,9 @@ async def iterate_probes(
             proven_rate=size / seconds,
             max_rate=size / link_seconds if is_conclusive else math.inf,
             is_preliminary=is_enlarged and size < _BURST_PROBE_BYTES,
-            marginal_rate=(size - previous_size) / extra_seconds if extra_seconds > 0 else math.inf,
+            marginal_rate=(
+                math.ceil((size - previous_size) / extra_seconds) if extra_seconds > 0 else math.inf
+            ),
         )
         if is_enlarged:
             previous_size, previous_seconds = size, seconds
