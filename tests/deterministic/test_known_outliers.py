@@ -68,6 +68,12 @@ def test_half_of_the_sites_may_grow_2000_fold():
         assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
 
 
+@pytest.mark.xfail(strict=True, reason="PROM-32: a bin does not separate 5,000 from 10,000 times")
+def test_limits_are_measured_again_if_they_alone_prevent_a_version():
+    with open_scaled_world(4, {0, 1}, 5000, 1) as world:
+        assert world.checker.survivor_sets[-1] == {0, 1, 2, 3}
+
+
 def test_signed_limit_admits_half_of_the_sites_at_5000_fold():
     """Between 2,500 and 10,000 times the median, the rounding of the limit decides."""
     with open_scaled_world(4, {0, 1}, 5000, 1, head_version=2) as world:

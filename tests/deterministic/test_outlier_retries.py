@@ -22,7 +22,7 @@ def set_sample_counts(world, ratios_by_version):
 
 
 def fail_one_attempt(world):
-    world.workload.bugs_by_site = dict.fromkeys(range(len(world.sites)), raise_error)
+    world.workload.bugs_by_site = dict.fromkeys(range(3), raise_error)
     assert world.run_for(600, lambda: world.checker.state.abort_count == 1)
     world.workload.bugs_by_site.clear()
 
@@ -30,8 +30,10 @@ def fail_one_attempt(world):
 @pytest.mark.parametrize(
     ("healthy_ratios", "outlier_ratios"),
     [
+        ([1] * 4 + [500] * 2, [20_000] * 3),
         ([1] * 5 + [500], [20_000] * 3),
         ([1] * 5 + [500] * 3, [20_000] * 2),
+        ([1] * 4 + [3000] * 2, [20_000] * 3),
         ([1] * 5 + [3000], [20_000] * 3),
         ([1] * 3 + [3000] * 2, [12_000]),
     ],
@@ -48,31 +50,15 @@ def test_retry_excludes_listed_outliers_beside_large_sites(healthy_ratios, outli
         assert set().union(*world.checker.survivor_sets[2:]) == set(range(len(healthy_ratios)))
 
 
-@pytest.mark.parametrize("large_ratio", [500, 3000])
-@pytest.mark.parametrize("max_sample_count", [None, 10_000_000])
-def test_only_a_signed_limit_excludes_counts_near_a_large_median(large_ratio, max_sample_count):
-    """With the large sites, the largest are a majority, and at most 40 times the median."""
+def test_signed_limit_excludes_counts_near_a_large_median_in_a_cold_start():
     with open_world_with_norms([[1] * 9]) as world:
-        set_sample_counts(world, [[1] * 9] * 2 + [[1] * 4 + [large_ratio] * 2 + [20_000] * 3])
+        set_sample_counts(world, [[1] * 4 + [500] * 2 + [20_000] * 3])
         world.wait_for_version(1, 600)
-        if max_sample_count is not None:
-            set_policy(world, max_sample_count=max_sample_count)
+        set_policy(world, max_sample_count=10_000_000)
 
         world.wait_for_version(3, 600)
 
-        assert world.checker.survivor_sets[-1] == set(range(6 if max_sample_count else 9))
-
-
-def test_medians_are_those_of_the_reporters():
-    """Without three small sites, the largest ones are only 40 times the median, and count."""
-    with open_world_with_norms([[1] * 10]) as world:
-        set_sample_counts(world, [[1] * 5 + [500] * 3 + [20_000] * 2])
-        world.wait_for_version(1, 600)
-        world.workload.bugs_by_site = dict.fromkeys(range(3), raise_error)
-
-        world.wait_for_version(2, 600)
-
-        assert world.checker.survivor_sets == [set(range(8)), set(range(3, 10))]
+        assert world.checker.survivor_sets[-1] == set(range(6))
 
 
 def test_listed_outlier_does_not_abort_the_retry():
@@ -96,29 +82,14 @@ def test_common_jump_beside_a_listed_outlier_costs_no_attempt(outlier_ratio):
 
 
 @pytest.mark.parametrize(
-    ("large_norm", "outlier_norm", "max_update_norm", "expected_count"),
-    [
-        pytest.param(0.5, 5000, None, 6, id="10000_times_the_median"),
-        pytest.param(2, 20_000, None, 6, id="10000_times_a_higher_median"),
-        pytest.param(0.5, 20, None, 9, id="40_times_the_median"),
-        pytest.param(2, 12, None, 9, id="6_times_the_median"),
-        pytest.param(0.5, 20, 10, 6, id="40_times_with_a_signed_limit"),
-        pytest.param(2, 12, 10, 6, id="6_times_with_a_signed_limit"),
-    ],
+    ("large_norm", "outlier_norm"), [(0.5, 20), (2, 12), (0.5, 5000), (2, 20_000)]
 )
-def test_large_sites_and_outliers_that_are_a_majority_set_the_median(
-    large_norm, outlier_norm, max_update_norm, expected_count
-):
-    """Such norms also fit five healthy sites beside four idle ones, so only a policy can tell."""
+def test_outliers_are_excluded_if_they_and_large_sites_are_a_majority(large_norm, outlier_norm):
     norms = [[0.001] * 4 + [large_norm] * 2 + [norm] * 3 for norm in (0.001, 0.001, outlier_norm)]
     with open_world_with_norms(norms) as world:
-        if max_update_norm is not None:
-            world.wait_for_version(1, 900)
-            set_policy(world, max_update_norm=max_update_norm)
-
         world.wait_for_version(4, 900)
 
-        assert world.checker.survivor_sets[2:] == [set(range(expected_count))] * 2
+        assert world.checker.survivor_sets[2:] == [set(range(6))] * 2
         assert list_abort_reasons(world) == []
 
 

@@ -198,6 +198,14 @@ def test_absurd_size_that_few_sites_have_is_left_out(active_count, healthy_versi
     assert publish_changes(federation, rows.__getitem__) == [0]
 
 
+@pytest.mark.xfail(strict=True, reason="WRONG-27: a public limit must not disclose so few sizes")
+@pytest.mark.parametrize("site_count", [1, 2])
+def test_size_that_few_sites_have_is_limited(site_count):
+    run = run_size_sum("weight", [0.0] * 8 + [1.0] * site_count)
+
+    assert 1000 < run.sizes.limits[Size.FLOAT_NORM] < 10_000
+
+
 @pytest.mark.parametrize(
     ("site_count", "large_site_counts", "record_count"),
     [(500, [70, 50], 1_000_000), (120, [18, 6, 18, 2], 8_000_000), (70, [0, 6, 2], 12_000_000)],
@@ -554,6 +562,17 @@ def test_third_of_the_sample_is_left_out_beside_diverse_counts():
         assert publish_factors("sample_count", rounds) == [[], [0, 1, 2, 3]]
 
 
+@pytest.mark.xfail(strict=True, reason="WRONG-48: the same sites have raised the previous limit")
+def test_third_of_the_sample_is_left_out_at_11000_times_the_power_mean_of_the_others():
+    generator = random.Random(0)
+    for _ in range(20):
+        factors = [generator.lognormvariate(0, 1.5) for _ in range(8)]
+        factor = 11_000 * (sum(item**0.125 for item in factors) / 8) ** 8
+        rounds = [[3 * factor / 11_000] * 4 + factors, [factor] * 4 + factors]
+
+        assert publish_factors("sample_count", rounds) == [[], [0, 1, 2, 3]]
+
+
 def test_halved_norms_beside_large_sites_cost_no_attempt():
     rounds = [[1500 * rate] * 5 + [rate] * 10 for rate in (1, 1, 0.5, 0.5, 0.25, 0.125)]
 
@@ -669,23 +688,128 @@ def test_limits_disclose_no_size_of_fewer_sites_than_a_version_needs(active_coun
     assert derive_limits({"weight": 0.5, "sample_count": 700_000}) == small
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-27: the buffer sets the median of the norms")
-def test_large_buffer_does_not_hide_an_outlier_in_a_statistic():
-    model = {"weight": np.ones(2500), "running_mean": np.ones(8), "running_var": np.ones(8)}
-    healthy = {"weight": 1e-3, "running_mean": 1e-3, "running_var": 1e5}
-    rows = [healthy | {"running_mean": 1e5}] + [healthy] * 5
-
-    assert publish_changes(Federation(model, 6), rows.__getitem__) == [0]
+STATISTICS_MODEL = {"weight": np.ones(2500), "running_mean": np.ones(8), "running_var": np.ones(8)}
+HEALTHY_STATISTICS = {"weight": 1e-3, "running_mean": 1e-3, "running_var": 1e5}
+DIVERGED_STATISTICS = HEALTHY_STATISTICS | {"running_mean": 1e5}
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-48: large sites and outliers form the median")
-def test_outliers_beside_large_sites_are_left_out():
+@pytest.mark.parametrize("healthy_version_count", [0, 2])
+@pytest.mark.parametrize(("buggy_count", "idle_count"), [(1, 0), (2, 0), (1, 7)])
+def test_large_buffer_does_not_hide_an_outlier_in_a_statistic(
+    healthy_version_count, buggy_count, idle_count
+):
+    federation = Federation(STATISTICS_MODEL, 6 + idle_count)
+    rows = [HEALTHY_STATISTICS] * 6 + [{}] * idle_count
+    for _ in range(healthy_version_count):
+        assert publish_changes(federation, rows.__getitem__) == []
+    rows[:buggy_count] = [DIVERGED_STATISTICS] * buggy_count
+
+    assert publish_changes(federation, rows.__getitem__) == list(range(buggy_count))
+
+
+def run_statistics_size_sum(rows, **policy_changes):
+    results = [add_changes(rows.__getitem__, STATISTICS_MODEL, index) for index in range(len(rows))]
+    return Aggregation(STATISTICS_MODEL, results, policy_changes=policy_changes)
+
+
+def test_logged_norm_admits_a_diverged_statistic_without_a_limits_phase():
+    rows = [DIVERGED_STATISTICS] + [HEALTHY_STATISTICS] * 5
+    [error] = run_statistics_size_sum(rows).outlier_errors.values()
+
+    admitted = run_statistics_size_sum(rows, admitted_update_norm=4.1e5)
+
+    assert error.size is Size.DIVERGED_VECTOR_COUNT
+    assert "float_norm=410000" in str(error)
+    assert "admitted_update_norm" in str(error)
+    assert (admitted.outlier_errors, admitted.sizes.may_have_outliers) == ({}, False)
+
+
+@pytest.mark.parametrize(
+    "other_change", [0, -0.1, -1, 5, 1e5], ids=["unused", "decay", "reset", "large", "equal"]
+)
+def test_statistic_that_the_others_do_not_update_regularly_needs_no_limits_phase(other_change):
+    rows = [DIVERGED_STATISTICS] + [HEALTHY_STATISTICS | {"running_mean": other_change}] * 5
+
+    assert not run_statistics_size_sum(rows).sizes.may_have_outliers
+
+
+def test_statistic_within_the_limit_of_the_weights_is_not_diverged():
+    row = {"weight": 1.0, "running_mean": 1e-3, "running_var": 1e-3}
+
+    run = run_statistics_size_sum([row | {"running_var": 2e4}] + [row] * 5)
+
+    assert not run.sizes.may_have_outliers
+
+
+@pytest.mark.parametrize("large_change", [0.2, 0.5])
+def test_outliers_beside_large_sites_are_left_out(large_change):
+    """A norm of 5 shares its bin with the limit, and 30 is the next bin's."""
     federation = Federation({"weight": np.zeros(100)}, 9)
-    rows = [{"weight": 1e-4}] * 4 + [{"weight": 0.2}] * 2 + [{"weight": 1e-4}] * 3
-    publish_changes(federation, rows.__getitem__)
-    rows[6:] = [{"weight": 1.2}] * 3
+    healthy = [{"weight": 1e-4}] * 4 + [{"weight": large_change}] * 2 + [{"weight": 1e-4}] * 3
+    diverged = healthy[:6] + [{"weight": 6 * large_change}] * 3
 
-    assert publish_changes(federation, rows.__getitem__) == [6, 7, 8]
+    outliers = [
+        publish_changes(federation, rows.__getitem__)
+        for rows in (healthy, diverged, diverged, healthy)
+    ]
+
+    assert outliers == [[], [6, 7, 8], [6, 7, 8], []]
+
+
+@pytest.mark.parametrize("jump", [10**exponent for exponent in range(1, 7)])
+def test_common_jump_beside_nearly_idle_sites_excludes_no_site(jump):
+    """The sites within the previous limit then have a tiny median, which did not set that limit."""
+    federation = Federation({"weight": np.zeros(1)}, 9)
+    for rate in (1, jump, jump):
+        rows = [{"weight": item} for item in (*[1e-9] * 4, rate, rate, *[30 * rate] * 3)]
+
+        assert publish_changes(federation, rows.__getitem__) == []
+
+
+@settings(derandomize=True, deadline=None, max_examples=150)
+@given(
+    exponents=st.lists(st.integers(0, 30), min_size=4, max_size=12),
+    previous_exponent=st.floats(8, 30),
+    absent_count=st.integers(0, 1),
+)
+def test_previous_limit_excludes_only_a_minority_that_exceeds_it(
+    exponents, previous_exponent, absent_count
+):
+    sizes, previous_limit = [1.5 * 2**item for item in exponents], 2**previous_exponent
+    reporters = range(absent_count, len(sizes))
+    cold = set(list_outliers("weight", sizes, reporters=reporters))
+
+    limits = {Size.FLOAT_NORM: previous_limit}
+    warm = set(list_outliers("weight", sizes, reporters=reporters, previous_limits=limits))
+
+    assert warm == cold or (cold < warm and len(warm) <= len(sizes) // 3)
+    assert all(sizes[index] > previous_limit for index in warm - cold)
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-27: a buffer's only user sends the same result")
+@pytest.mark.parametrize(
+    ("name", "values"), [("position_ids", np.arange(64)), ("running_mean", np.zeros(8))]
+)
+def test_buffer_does_not_hide_an_outlier_in_a_tensor_without_a_limit(name, values):
+    assert publish_single_change(name, values, 10**5).outliers == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-27: the size sum does not say which vector is unused")
+def test_frozen_vector_does_not_hide_an_outlier_in_a_statistic():
+    federation = Federation(STATISTICS_MODEL | {"frozen": np.ones(8)}, 6)
+    rows = [DIVERGED_STATISTICS] + [HEALTHY_STATISTICS] * 5
+
+    assert publish_changes(federation, rows.__getitem__) == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-48: no previous limit shows which sites diverged")
+def test_outliers_beside_large_sites_are_left_out_in_a_cold_start():
+    assert list_outliers("weight", [12] * 3 + [2] * 2 + [0.001] * 4) == [0, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="PROM-32: a bug in frozen weights sends the same result")
+def test_only_user_of_a_large_buffer_with_an_unknown_name_is_no_outlier():
+    assert publish_single_change("arr_1", np.eye(8), 10**5).outliers == []
 
 
 @pytest.mark.xfail(strict=True, reason="PROM-32: its sizes equal those of a diverged site")

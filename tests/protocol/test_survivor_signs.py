@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from secagg.protocol.rounds.state import Phase
+from secagg.protocol.vector.forecast import anticipate_signs
 from secagg.site.training import TrainResult
+from tests.protocol.aggregation import Aggregation
 from tests.protocol.membership_fixtures import seed_urandom
 from tests.protocol.test_attempts import create_cluster, list_reasons
 
@@ -30,13 +32,7 @@ def create_cluster_with_negative_dropout(value_count):
     "value_count",
     [
         pytest.param(SMALL_VALUE_COUNT, id="small"),
-        pytest.param(
-            LARGE_VALUE_COUNT,
-            id="large",
-            marks=pytest.mark.xfail(
-                strict=True, reason="WRONG-67: no earlier round shows that it is nonnegative"
-            ),
-        ),
+        pytest.param(LARGE_VALUE_COUNT, id="large"),
     ],
 )
 def test_negative_value_of_a_dropout_leaves_the_relative_accuracy(value_count):
@@ -70,3 +66,12 @@ def test_negative_value_of_a_dropout_causes_no_abort_in_a_large_tensors_first_ro
     expected_values = create_values(LARGE_VALUE_COUNT, 0)
     np.testing.assert_allclose(values, expected_values, rtol=0, atol=1e-5)
     assert values.min() >= 0
+
+
+def test_site_that_returns_zeros_does_not_widen_a_signed_tensor():
+    base = {"weight": np.linspace(-1, 1, LARGE_VALUE_COUNT, dtype=np.float32)}
+    results = [TrainResult({"weight": base["weight"] + 1e-3}, 100)] * 9
+    run = Aggregation(base, [TrainResult({"weight": 0 * base["weight"]}, 100), *results])
+
+    assert run.bounds.partly_nonnegative_flags == (True,)
+    assert anticipate_signs(run.bounds, run.base).nonnegative_flags == (False,)

@@ -24,6 +24,7 @@ from secagg.protocol.sharing.field import Elements
 from secagg.protocol.sharing.reports import SumKind, restore_report_sum
 from secagg.protocol.vector.bound_report import decode_bounds
 from secagg.protocol.vector.forecast import anticipate_signs, create_forecast
+from secagg.protocol.vector.outliers import NO_LIMITS
 from secagg.protocol.vector.size_report import find_disputed_size, summarize_sizes
 from secagg.protocol.wire import list_positions
 
@@ -103,7 +104,12 @@ class SumRevealPlanner(CommitteePlanner):
     def _commit_limits(self, view: StateView, total: Elements, now: float) -> Proposal:
         run, state = self.collection.view, view.state
         policy, reporter_count = run.context.policy, int(run.reporters.sum())
-        sizes = summarize_sizes(total, reporter_count, policy, state.retry.opened_limits)
+        previous_limits = (
+            previous.sizes.limits if (previous := get_forecast(view, run)) else NO_LIMITS
+        )
+        sizes = summarize_sizes(
+            total, reporter_count, policy, state.retry.opened_limits, previous_limits
+        )
         size = None
         if run.is_early:
             size = find_disputed_size(total, reporter_count, policy, sizes.limits, run.limits)
@@ -129,7 +135,7 @@ class SumRevealPlanner(CommitteePlanner):
         state = replace(view.state, forecast=forecast)
         if not run.is_early:
             positions = list_positions(run.uploaders)
-            bounds = anticipate_signs(bounds, run.base_model, get_forecast(view, run))
+            bounds = anticipate_signs(bounds, run.base_model)
             plan = plan_uploads(view, run, presence, run.sizes, bounds, positions)
             return transitions.commit_plan(state, run, plan, now)
         if error is not None:
