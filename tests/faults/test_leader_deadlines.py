@@ -180,13 +180,32 @@ def test_site_that_has_timed_out_leaves_the_reserve_for_a_failover(
     assert round_.find_closing_time() == expected_time
 
 
-def test_late_failover_gets_half_of_the_remaining_time_to_avert_an_abort():
+@pytest.mark.parametrize(("committed_count", "expected_time"), [(4, 6.4), (2, (6.4 + 8) / 2)])
+def test_upload_that_awaits_only_its_checkpoint_outlasts_the_deadline(
+    committed_count, expected_time
+):
+    """An election in etcd delays the checkpoints of all nodes, though their sites do not move."""
     round_ = Round()
+    round_.start_upload(range(committed_count))
+    round_.leader.set_staged("other", LATE_SITE, round_.coordinator.run.state.digest)
+
+    assert round_.find_closing_time() == expected_time
+
+
+@pytest.mark.parametrize(
+    ("publication_seconds", "expected_time"), [(0.2, (6.4 + 8) / 2), (0.8, 7.0), (2.0, 6.4)]
+)
+def test_failover_averts_an_abort_while_the_publication_still_fits(
+    publication_seconds, expected_time
+):
+    round_ = Round()
+    state = replace(round_.coordinator.state, publication_seconds=(publication_seconds,))
+    round_.coordinator.commit(transitions.Proposal(state))
     round_.start_upload(range(2))
     round_.advance_to(5.5)
     round_.leader.presence.suspend_link("other", round_.now)
 
-    assert round_.find_closing_time() == (6.4 + 8) / 2
+    assert round_.find_closing_time() == expected_time
 
 
 @pytest.mark.parametrize(

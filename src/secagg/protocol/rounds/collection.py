@@ -95,17 +95,23 @@ class PhaseCollection:
         """Return until when the site is awaited, and by when its estimate must let it finish.
 
         Half of the time after `Attempt.upload_deadline` goes to a site that a failover may have
-        delayed in this attempt, and to every site if the wait for trainers has delayed the uploads
-        or if closing at that deadline would abort the attempt. Without a failover, a site that
-        has timed out gets only the part that leaves time for one during the publication.
+        delayed in this attempt, and to an upload that awaits only its checkpoint. It goes to every
+        site if the wait for trainers has delayed the uploads, or if closing at that deadline would
+        abort the attempt. A site that has timed out then gets only the part that leaves time for a
+        failover during the publication.
         """
         attempt, index = self.view.attempt, self.view.context.sample[position]
         if self._presence.was_failing_over(index, attempt.opened_at):
+            return self.extended_deadline
+        if self.has_sent_upload(position):
             return self.extended_deadline
         if not self._presence.has_timed_out(index):
             return self.common_upload_deadline
         lease_limit = attempt.deadline - self._presence.failover_seconds
         return min(self.common_upload_deadline, max(attempt.upload_deadline, lease_limit))
+
+    def extend_deadlines(self, deadline: float) -> None:
+        self.extended_deadline = self.common_upload_deadline = max(self.extended_deadline, deadline)
 
     def update_view(self, view: RunView, now: float) -> None:
         """Adopt a later state of the same phase."""

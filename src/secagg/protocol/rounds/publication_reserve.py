@@ -69,6 +69,16 @@ def get_latest_report_time(state: ClusterState, attempt: Attempt, sample_size: i
     )
 
 
+def get_latest_freeze_time(state: ClusterState, attempt: Attempt, sample_size: int) -> float:
+    """Return until when an attempt that would otherwise abort may await uploads.
+
+    A publication that misses the deadline may have opened the vector, which restricts the retry.
+    """
+    seconds = _RESERVE_FACTOR / 2 * _predict_publication_seconds(state, sample_size)
+    latest_time = attempt.get_extended_deadline(attempt.extended_upload_deadline)
+    return min(latest_time, attempt.deadline - seconds)
+
+
 def get_extra_reserve_seconds(
     state: ClusterState, sample_size: int = 0, round_trip_seconds: float = 0.0
 ) -> float:

@@ -6,6 +6,7 @@ from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.floor_margin import list_late_uploads, reduce_costly_margin
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.publication_reserve import get_latest_freeze_time
 from secagg.protocol.rounds.slice_limits import plan_slice_limits
 from secagg.protocol.rounds.state import ClusterState, UploadMeasurement
 from secagg.protocol.rounds.transitions import Proposal
@@ -26,7 +27,7 @@ class UploadPlanner(PhasePlanner):
         """When nodes had received half of the uploads."""
         self._limits_due_at = now
         self._has_averted_abort = False
-        """Whether a late failover has extended the deadline again, to half of the time left."""
+        """Whether the deadlines were extended a second time, instead of an abort."""
 
     def plan_step(self, view: StateView, now: float) -> Proposal | None:
         collection, run = self.collection, self.collection.view
@@ -47,13 +48,25 @@ class UploadPlanner(PhasePlanner):
         state = self._record_measurement(view.state, now)
         if proposal := self._freeze_survivors(state, run, now):
             return proposal
-        if not self._has_averted_abort and self._list_failover_sites(now):
+        if not self._has_averted_abort and self._is_delayed_by_nodes(now):
             self._has_averted_abort = True
-            collection.extended_deadline = run.attempt.get_extended_deadline(now)
+            collection.extend_deadlines(
+                get_latest_freeze_time(state, run.attempt, run.context.size)
+            )
             return None
         if now < collection.common_upload_deadline and not self._has_stalled(now):
             return None
         return self._abort_without_survivors(state, list_positions(run.committed), now)
+
+    def _is_delayed_by_nodes(self, now: float) -> bool:
+        """Whether an awaited site has recently failed over, or lacks only a checkpoint."""
+        collection, run = self.collection, self.collection.view
+        since = now - self._presence.failover_seconds
+        return any(
+            collection.has_sent_upload(position)
+            or self._presence.was_failing_over(run.context.sample[position], since)
+            for position in collection.iterate_awaited(now)
+        )
 
     def plan_early_freeze(self, state: ClusterState, run: RunView, now: float) -> Proposal | None:
         """Add the freeze to the uncommitted `state`, unless another checkpoint may follow."""
