@@ -183,6 +183,17 @@ async def test_reverted_state_remains_as_a_generation(tmp_path):
     assert 1e12 in [float(load_state(TrainContext("site", 0, 0.0, path))) for path in paths]
 
 
+@pytest.mark.parametrize(("next_version", "is_base_signed"), [(0, False), (2, True)])
+@run_in_event_loop
+async def test_return_to_a_small_model_reverts_no_state(next_version, is_base_signed, tmp_path):
+    site = FakeSite(tmp_path)
+    (await site.train(1)).release_call()
+    site.base_value, site.version = 1e-4, next_version - 1
+    site._context = dataclasses.replace(site._context, is_base_signed=is_base_signed)
+
+    assert await site.get_next_start() == (1, False)
+
+
 @run_in_event_loop
 async def test_small_initial_model_reverts_no_state_in_a_retry(tmp_path):
     site = FakeSite(tmp_path)

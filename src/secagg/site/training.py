@@ -53,6 +53,8 @@ class TrainContext:
     """The model's tensors that are not trained. Their arrays are read-only."""
     state_view: StateView | None = field(default=None, repr=False, compare=False)
     """Internal. Without it, the state files in `data_directory` are read and written directly."""
+    is_base_signed: bool = field(default=False, repr=False, compare=False)
+    """Internal. Whether the base may stem from a revert or a replacement, and not from a round."""
 
 
 @dataclass(frozen=True, repr=False)

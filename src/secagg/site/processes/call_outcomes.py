@@ -148,7 +148,7 @@ class CallOutcomes:
         self._failure_count = 0
         self._is_closed = False
 
-    async def end_last_call(self, next_base: Model, next_version: int) -> None:
+    async def end_last_call(self, next_base: Model, context: TrainContext) -> None:
         """No call may be running."""
         if (call := self._last_call) is not None:
             self._last_call = None
@@ -156,8 +156,9 @@ class CallOutcomes:
             if call.has_succeeded:
                 self._failure_count = 0
         await self._queue.wait_until_idle()
-        if self._provisional_states:
-            operation = functools.partial(self._judge_provisional_state, next_base, next_version)
+        # A reverted or replaced model says nothing about the scale of the others' updates.
+        if self._provisional_states and not context.is_base_signed:
+            operation = functools.partial(self._judge_provisional_state, next_base, context.version)
             task = self._queue.submit_operation(operation)
             if call is not None and call.has_succeeded:  # Its process is still running.
                 task.add_done_callback(self._count_reverted_call)

@@ -149,7 +149,7 @@ class TrainerClient:
         release_free_memory()  # The site needs the most memory during a call, even a hung one.
         await self._wait_for_abandoned_call()
         if self._outcomes is not None:
-            await self._outcomes.end_last_call(model, context.version)
+            await self._outcomes.end_last_call(model, context)
         if (control := self._process.control) is not None:
             has_waited |= await control.wait_until_ready(self._get_timeout_seconds())
         seconds_left = max(0.0, context.deadline - time.time())

@@ -74,7 +74,7 @@ class ProvisionalStates:
         limit = MAX_GROWTH_FACTOR * max(measure_base_norm(), self._record.reverted_norm)
         while (entry := entries.pop(state_id, None)) is not None:
             # Until a version follows the call, the model says nothing about the others' updates.
-            if entry.base_version == base_version or not 0 < limit < entry.update_norm:
+            if entry.base_version >= base_version or not 0 < limit < entry.update_norm:
                 break
             diverged_entries.append(entry)
             state_id = entry.previous_state_id

@@ -204,7 +204,12 @@ class UpdateSource:
                 report_seconds_left=self._report_deadline - now,
             )
         context = TrainContext(
-            self._site_id, base.version, deadline, self._trainer_directory, dict(config)
+            self._site_id,
+            base.version,
+            deadline,
+            self._trainer_directory,
+            dict(config),
+            is_base_signed=base.signed_base is not None,
         )
         try:
             create_directory(self._trainer_directory)
