@@ -22,7 +22,7 @@ from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
 from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.tags import Tag
-from secagg.protocol.wire import BlobRef, encode
+from secagg.protocol.wire import FORMAT_VERSION, BlobRef, encode
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from secagg.storage.ledger.chain import list_superseded, trace_chain
@@ -246,7 +246,7 @@ def test_discard_keeps_the_base_and_the_tags_of_the_kept_version(client, node, t
     assert (state.signed_base, state.tags) == (base, {"moved": tags[1], "kept": tags[2]})
 
 
-def write_logged_command(node, command, values, **changes):
+def write_logged_command(node, command, values, format_version=FORMAT_VERSION, **changes):
     state = read_stored_state(node)
     record = AuditRecord(
         sequence_number=state.sequence_number + 1,
@@ -257,15 +257,16 @@ def write_logged_command(node, command, values, **changes):
         values=values,
     )
     state = replace(state, sequence_number=record.sequence_number, **changes)
-    write_records(node, {get_audit_key(record.sequence_number): encode(record)}, state)
+    key = get_audit_key(record.sequence_number)
+    write_records(node, {key: encode(record, format_version)}, state)
 
 
-def write_tag_command(client, name, version):
+def write_tag_command(client, name, version, format_version=FORMAT_VERSION):
     tags = read_stored_state(client.node).tags
     previous_version = tags[name].version if name in tags else None
     values = {"tag": name, "version": version, "previous_version": previous_version}
     tags[name] = Tag(version, client.items[version].digest)
-    write_logged_command(client.node, "ChangeTag", values, tags=tags)
+    write_logged_command(client.node, "ChangeTag", values, format_version, tags=tags)
 
 
 @pytest.mark.parametrize("command", ["recover", "restore"])
@@ -288,12 +289,9 @@ def test_discard_after_a_restore_finds_earlier_tags_in_the_log(client, node, tmp
     assert read_stored_state(node).tags == {"moved": Tag(2, client.items[2].digest)}
 
 
-@pytest.mark.parametrize(
-    "may_be_deleted",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="LOSS-108: ambiguous"))],
-)
+@pytest.mark.parametrize("restore_count", [1, 2])
 def test_discard_guesses_no_tag_from_commands_that_a_restore_has_undone(
-    client, node, tmp_path, may_be_deleted
+    client, node, tmp_path, restore_count
 ):
     for version in (2, HEAD_VERSION):
         write_tag_command(client, "moved", version)
@@ -301,11 +299,47 @@ def test_discard_guesses_no_tag_from_commands_that_a_restore_has_undone(
     for version in (1, HEAD_VERSION):
         write_tag_command(client, "moved", version)
     run_restore(backup, node)
+    if restore_count == 2:
+        run_backup(client, backup)
+        shutil.rmtree(node.ledger_directory)
+        run_restore(backup, node)
 
     run_recover(node, EARLIER_VERSION, accepts_disclosure=True)
 
-    tag = read_stored_state(node).tags.get("moved")
-    assert tag == Tag(2, client.items[2].digest) or (may_be_deleted and tag is None)
+    assert read_stored_state(node).tags == {"moved": Tag(2, client.items[2].digest)}
+
+
+@pytest.mark.parametrize("format_version", [4, 5])
+def test_tag_that_named_a_version_twice_returns_to_its_latest_kept_one(
+    client, node, tmp_path, format_version
+):
+    """A restore by a release with format 4 leaves the same log if it undoes two of the commands."""
+    for version in (2, HEAD_VERSION, 1, HEAD_VERSION):
+        write_tag_command(client, "moved", version, format_version)
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    shutil.rmtree(node.ledger_directory)
+    run_restore(backup, node)
+
+    losses = run_recover(node, EARLIER_VERSION, accepts_disclosure=True)
+
+    expected_tags = {"moved": Tag(1, client.items[1].digest)} if format_version == 5 else {}
+    assert read_stored_state(node).tags == expected_tags
+    assert ("The tag moved is deleted" in losses) == (not expected_tags)
+
+
+def test_backup_of_a_recovered_cluster_continues_after_the_return(client, node, tmp_path):
+    expected_items = client.items
+    run_recover(node, EARLIER_VERSION, accepts_disclosure=True)
+    use_recovery(node)
+    client.items = expected_items[: EARLIER_VERSION + 1]
+    write_tag_command(client, "undone", 1)
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+
+    assert "1 command(s)" in run_recover(node, None, [get_forks_path(node)])
+
+    client.items = expected_items
+    assert run_backup(client, backup).head_version == HEAD_VERSION
+    assert read_stored_state(node).tags == {}
 
 
 @pytest.mark.parametrize("accepts_disclosure", [False, True])

@@ -15,6 +15,7 @@ from secagg.administration.backups.losses import (
 )
 from secagg.administration.backups.version_selection import describe_versions
 from secagg.administration.recovery.branches import BranchRequest, get_branch_name, select_branch
+from secagg.administration.recovery.command_log import select_foreign_records
 from secagg.administration.recovery.discarded_versions import DiscardVersions
 from secagg.administration.recovery.source_history import (
     SourceHistory,
@@ -34,6 +35,7 @@ from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.protocol.jobs import format_job_suffix
 from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
+from secagg.protocol.rounds.state import get_audit_key
 from secagg.storage.ledger.chain import knows_recoveries, select_head
 from secagg.storage.ledger.directory import open_node_ledger
 from secagg.storage.ledger.entry import EntryHeader, EntryId
@@ -48,8 +50,8 @@ class Choice:
     """One sentence for each thing that a source has or names, and that `history` lacks."""
     signed_revocations: tuple[bytes, ...]
     """Those of every source, which no choice may undo."""
-    spending_records: Mapping[str, bytes] = field(default_factory=dict)
-    """The privacy spending that only the other histories have, which no choice may undo either."""
+    permanent_records: Mapping[str, bytes] = field(default_factory=dict)
+    """The other histories' privacy spending, and the command log of the one that a return ends."""
 
 
 async def choose_history(
@@ -87,7 +89,9 @@ async def choose_history(
         ):
             histories[name] = await load_history(head)
     chosen = _select_longest(highest, histories, offered_summaries.keys())
+    permanent_records: dict[str, bytes] = {}
     if request.is_return(chosen):
+        permanent_records = _select_command_log(chosen)
         forks = open_node_ledger(node).forks.read_headers().values()
         heads = {*summarize_headers(forks), *(request.offered_heads or ())}
         heads.update(header for summary in summaries.values() for header in summary.headers)
@@ -113,13 +117,24 @@ async def choose_history(
     revocations = (
         item for other in histories.values() for item in other.federation.signed_revocations
     )
-    spending_records = {
+    permanent_records |= {
         key: value
         for other in histories.values()
         for key, value in other.records.items()
-        if key.startswith(SPENDING_KEY_PREFIX) and key not in chosen.records
+        if key.startswith(SPENDING_KEY_PREFIX)
     }
-    return Choice(chosen, losses, tuple(revocations), spending_records)
+    foreign_records = select_foreign_records(permanent_records, chosen.records)
+    return Choice(chosen, losses, tuple(revocations), foreign_records)
+
+
+def _select_command_log(history: SourceHistory) -> dict[str, bytes]:
+    """A backup of `history` continues only with these. A return withdraws the discards."""
+    keys = (
+        get_audit_key(record.sequence_number)
+        for record in history.commands.values()
+        if record.command != DiscardVersions.__name__
+    )
+    return {key: history.records[key] for key in keys}
 
 
 def _select_longest(

@@ -59,7 +59,7 @@ class JobContinuation:
     """The manifests that remain."""
     deleted_keys: Sequence[str]
     losses: Sequence[str]
-    """One sentence for each revert or replacement that does not stay in force."""
+    """One sentence for each revert, replacement or tag that does not stay in force."""
 
 
 @dataclass(frozen=True)
@@ -178,6 +178,14 @@ async def _prepare_job(
                 f"which followed version {version}. Repeat that command before `secagg resume`."
             )
             kept_base = None
+        tags = kept_commands.select_kept_tags(
+            state, items[: version + 1], kept_state, source.records
+        )
+        losses += (
+            f"The tag {name}{format_job_suffix(job)} is deleted, because it names a discarded "
+            "version, and no earlier value is known. Set it again if you still need it."
+            for name in sorted(state.tags.keys() - tags.keys())
+        )
         state, deleted_keys = discard_later_versions(
             state,
             source.records,
@@ -185,9 +193,7 @@ async def _prepare_job(
             version,
             lambda blob: read_intact_blob(blobs, blob),
             kept_base,
-            kept_commands.select_kept_tags(
-                state, items[: version + 1], kept_state, source.commands.values()
-            ),
+            tags,
         )
     state = replace(state, archived_groups=archived_groups)
     head = items[version].manifest

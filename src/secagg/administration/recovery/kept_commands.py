@@ -3,11 +3,11 @@
 The next version ends a revert or a replacement, and a tag may have moved to a discarded version.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from secagg.administration.queries.client import EncodedManifest
-from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
-from secagg.protocol.operations import AuditRecord, ChangeTag
+from secagg.administration.recovery.command_log import find_earlier_tag_version
+from secagg.protocol.jobs import format_job_suffix
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.protocol.signed_base import SignedBase
@@ -34,7 +34,7 @@ def select_kept_tags(
     state: ClusterState,
     items: Sequence[EncodedManifest],
     kept_state: ClusterState | None,
-    commands: Collection[AuditRecord],
+    records: Mapping[str, bytes],
 ) -> dict[str, Tag]:
     """A tag of a version after `items` returns to what it named before, or else is deleted."""
     earlier_tags = kept_state.tags if kept_state else {}
@@ -45,33 +45,11 @@ def select_kept_tags(
         elif name in earlier_tags:
             tags[name] = earlier_tags[name]
         else:  # A restore, a migration and a gap each leave the command log without its states.
-            versions = _iterate_earlier_versions(commands, state.job, name, tag.version)
-            if (
-                version := next((item for item in versions if item < len(items)), None)
-            ) is not None:
+            max_version = len(items) - 1
+            version = find_earlier_tag_version(records, state.job, name, tag.version, max_version)
+            if version is not None:
                 tags[name] = Tag(version, items[version].digest)
     return tags
-
-
-def _iterate_earlier_versions(
-    commands: Iterable[AuditRecord], job: str, name: str, version: int
-) -> Iterator[int]:
-    """Yield what the tag named before `version`, newest first.
-
-    The log also has commands that a recovery has undone, so this follows `previous_version`. It
-    ends at a version to which the tag has moved from several others.
-    """
-    previous_by_version: dict[object, set[object]] = {}
-    for record in commands:
-        values = record.values
-        subject = (record.command, values.get("job", DEFAULT_JOB), values.get("tag"))
-        if subject == (ChangeTag.__name__, job, name):
-            previous = previous_by_version.setdefault(values.get("version"), set())
-            previous |= {values.get("previous_version")} - {values.get("version")}
-    while len(previous := previous_by_version.pop(version, set())) == 1:
-        if not isinstance(previous_version := previous.pop(), int):
-            return
-        yield (version := previous_version)
 
 
 def describe_discarded_bases(

@@ -327,7 +327,7 @@ async def _commit_recovery(
     content = _create_content(
         node, continuation, discards, len(plan.known_ids) + 1, accepts_disclosure
     )
-    content = replace(content, records={**choice.spending_records, **content.records})
+    content = replace(content, records={**choice.permanent_records, **content.records})
     revocations = continuation.jobs[DEFAULT_JOB].state.signed_revocations
     await load_revocations(node).add_entries(revocations)  # For etcd's start.
     new_chain: list[Entry] = []

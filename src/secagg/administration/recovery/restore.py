@@ -34,6 +34,7 @@ from secagg.administration.backups.version_selection import (
 )
 from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.queries.client import EncodedManifest
+from secagg.administration.recovery.command_log import select_foreign_records
 from secagg.administration.recovery.continuation import open_job_blobs
 from secagg.administration.recovery.discarded_versions import DiscardVersions
 from secagg.administration.recovery.kept_commands import describe_discarded_bases
@@ -371,7 +372,7 @@ def _create_entries(
     rosters = [first_roster, *(blob for blob in index.rosters if blob in verified.blobs)]
     signed_renewals = select_latest_renewals(index.authority_key, index.signed_renewals, store)
     records = {get_roster_key(blob.digest): wire.encode(blob) for blob in rosters}
-    records |= {**later.permanent_records, **history.records}
+    records |= select_foreign_records(later.permanent_records, history.records) | history.records
     records |= create_aggregator_records(index, signed_renewals)
     commands = (value for key, value in records.items() if key.startswith(AUDIT_PREFIX))
     command_numbers = (wire.decode(value, AuditRecord).sequence_number + 1 for value in commands)
