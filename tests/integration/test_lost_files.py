@@ -18,9 +18,10 @@ from secagg.storage.history import read_intact_blob
 from tests.integration.base_case import ALL_SITES, assert_version
 from tests.integration.steps import Gate
 from tests.integration.test_corrupt_files import MODEL
+from tests.integration.test_corrupt_state import train_and_stop
 from tests.integration.test_operations import resume_training
 from tests.support.commands import read_error_output, read_json_output, run_command
-from tests.support.ledger_files import destroy_files, find_entry_paths
+from tests.support.ledger_files import destroy_files, find_entry_paths, read_stored_state
 from tests.support.replica_group import wait_until
 
 
@@ -276,3 +277,19 @@ def test_list_and_verify_continue_after_a_lost_file(create_deployment, lost_file
     assert survivors == [[], None, list(ALL_SITES)]
     assert "version(s) 1," in verification
     assert "1 certificate(s) and 3 model(s) are verified" in verification
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_commands_need_no_model_of_any_job(create_deployment, replica_count):
+    deployment, _ = train_and_stop(create_deployment, replica_count)
+    for node in deployment.cluster.nodes.values():
+        state = read_stored_state(node)
+        for attempt in range(1, state.attempt_count + 1):
+            shutil.rmtree(node.blob_directory / str(attempt), ignore_errors=True)
+    deployment.cluster.start_all_nodes()
+
+    deployment.change_settings(max_versions=77)
+
+    status = deployment.get_status()
+    assert status.settings.max_versions == 77
+    assert any("no reachable replica has the model" in item.cause for item in status.problems)

@@ -9,12 +9,14 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+import math
 from typing import NoReturn
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from secagg.concurrency import (
+    get_monotonic_time,
     repeat_forever,
     retry_until_available,
     run_until_first_raises,
@@ -69,9 +71,11 @@ logger = logging.getLogger(__name__)
 
 _AUDIT_PAGE_SIZE = 100
 _FAILED_CLAIM_DELAY_SECONDS = 1.0
+_STEP_DOWN_INTERVAL_SECONDS = 20.0
 _MAX_SEQUENCE_NUMBER = 2**62
 _CATCH_UP_WAIT_SECONDS = 1.0
 _READS_PER_TIMEOUT = 4
+_ANNOUNCEMENT_TICKS = 2
 
 
 class Leadership:
@@ -96,6 +100,8 @@ class Leadership:
         self._joint_draw = JointDraw()
         self._tasks: TaskService | None = None
         self._unloadable_jobs: set[str] = set()
+        self._stepped_down_at = -math.inf
+        """When this replica last stepped down because it could load no job."""
         self._suspected_epoch = 0
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -367,6 +373,10 @@ class Leadership:
 
     async def _lead(self, tail: Tail, writer: LedgerWriter) -> None:
         await writer.complete_tail()
+        if StateRecord(tail.entry.state).state.epoch == self._suspected_epoch > self._links.epoch:
+            # That claim may have waited for the same slow disk, and can be announced only now.
+            timeout_seconds = _ANNOUNCEMENT_TICKS * self._links.tick_seconds
+            await self._links.changed.wait_until(self._has_healthy_leader, timeout_seconds)
         states = await self._ledger.load_states(tail.entry)
         if self._has_healthy_leader():
             return  # The tail was that leader's claim.
@@ -433,7 +443,10 @@ class Leadership:
         await self._drivers[job].run()
 
     async def _load_first_view(self, term: StateStore, job: str) -> StateView:
-        """Step down if no job's view loads, because another replica may have the files."""
+        """Step down if no job's view loads, because another replica may have the files.
+
+        A replica that has just done so stays for a while, so that commands have a leader.
+        """
         services = self._services.get_job(job)
         while True:
             try:
@@ -445,11 +458,17 @@ class Leadership:
                     logger.warning("cannot lead without the roster and the base model: %s", error)
                 self._unloadable_jobs.add(job)
                 term.changed.notify()
-                if should_step_down := self._unloadable_jobs >= term.states.keys():
+                if should_step_down := self._should_step_down(term):
+                    self._stepped_down_at = get_monotonic_time()
                     self._hub.set_epoch(0)
                 await asyncio.sleep(_FAILED_CLAIM_DELAY_SECONDS)
                 if should_step_down:
                     raise
+
+    def _should_step_down(self, term: StateStore) -> bool:
+        is_due = get_monotonic_time() > self._stepped_down_at + _STEP_DOWN_INTERVAL_SECONDS
+        has_peer = len(self._services.config.replicas) > 1
+        return is_due and has_peer and self._unloadable_jobs >= term.states.keys()
 
     async def _raise_on_later_epoch(self, epoch: int) -> None:
         """A deposed leader that did not step down would keep its sites from the new one."""

@@ -39,6 +39,8 @@ _RELAY_DELAY_SECONDS = 0.5
 """How long a direct offer may take before a relay starts. That ends within `MAX_LAG_SECONDS`."""
 _RELEASE_TIMEOUT_SECONDS = 15.0
 """The leader then steps down, because another replica may reach the members that it does not."""
+_STORE_TIMEOUT_SECONDS = 60.0
+"""The same while only disks delay the entry. A successor's claim would wait for those too."""
 
 
 @dataclass
@@ -102,6 +104,15 @@ class LedgerWriter:
 
     def _has_majority(self, entry: Entry) -> bool:
         return len(entry.voters) - len(self._list_awaited(entry)) >= self._peers.majority_size
+
+    def _is_majority_storing(self, entry: Entry) -> bool:
+        """Whether a majority of the voters has received `entry`, and still answers."""
+        names = (name for name in entry.voters if name in self._progress)
+        count = sum(
+            self._routes[name].received_id == entry.id and not self._progress[name].has_failed
+            for name in names
+        )
+        return count >= self._peers.majority_size
 
     def _list_awaited(self, entry: Entry) -> list[str]:
         return [
@@ -182,7 +193,9 @@ class LedgerWriter:
                 progress.advance_time(_TICK_SECONDS)
             if (entry := self._tail.entry).id != self._released_id:
                 self._unreleased_seconds += _TICK_SECONDS
-            if self._unreleased_seconds > _RELEASE_TIMEOUT_SECONDS:
+            is_storing = self._is_majority_storing(entry)
+            timeout_seconds = _STORE_TIMEOUT_SECONDS if is_storing else _RELEASE_TIMEOUT_SECONDS
+            if self._unreleased_seconds > timeout_seconds:
                 message = (
                     f"the ledger needs {self._peers.majority_size} of the members "
                     f"{', '.join(entry.voters)}, but has no acknowledgement from "
