@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -20,6 +20,7 @@ from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.signed_base import sign_base
 from secagg.protocol.wire import BlobRef
 from secagg.storage.blobs import BlobStore
+from secagg.storage.files import write_state_file
 from secagg.storage.history import read_intact_blob
 from secagg.storage.ledger.directory import open_node_ledger
 from secagg.storage.ledger.entry import create_successor
@@ -244,6 +245,25 @@ def test_dry_run_names_a_damaged_copy_and_a_full_run_repairs_it(client, backup, 
     assert str(path) in result.stderr and f"can restore version {HEAD_VERSION}" in result.stderr
     run_backup(client, backup, is_full=True)
     run_command("restore", backup.path, "--dry-run")
+
+
+@pytest.mark.parametrize("earlier_run_count", [0, 1])
+def test_dry_run_accepts_a_run_that_was_killed_between_its_index_files(
+    client, backup, monkeypatch, earlier_run_count
+):
+    def write_and_exit(*arguments):
+        write_state_file(*arguments)
+        raise InterruptedError
+
+    for _ in range(earlier_run_count):
+        run_backup(client, backup)
+    # The second run is killed one step earlier.
+    for replacement in (write_and_exit, Mock(side_effect=InterruptedError)):
+        monkeypatch.setattr("secagg.administration.backups.directory.write_state_file", replacement)
+        with pytest.raises(InterruptedError):
+            run_backup(client, backup)
+
+        run_command("restore", backup.path, "--dry-run")
 
 
 def test_roster_that_the_backup_and_the_cluster_lacked_is_copied_later(client, backup):

@@ -6,7 +6,11 @@ import pytest
 
 from secagg.administration.progress import ignore_progress
 from secagg.administration.queries.download import BlobDownload
-from secagg.administration.queries.failover import MissingFileError, combine_errors
+from secagg.administration.queries.failover import (
+    ArchiveOutageError,
+    MissingFileError,
+    combine_errors,
+)
 from secagg.errors import UnavailableError
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import create_blob_ref
@@ -33,9 +37,17 @@ def test_slow_rebuild_of_a_lost_model_ends_as_a_missing_file():
         asyncio.run(download.run(endpoints, 1.0))
 
 
-def test_archive_outage_is_not_reported_as_a_lost_majority_or_a_missing_file():
-    error = combine_errors([UnavailableError("refused"), ArchiveUnavailableError("no destination")])
+@pytest.mark.parametrize(
+    "cause",
+    [
+        ArchiveUnavailableError("no destination"),
+        RequestError(ErrorCode.BUSY, "version 1 is archived, and the node is loading it"),
+    ],
+    ids=["refusing", "hung"],
+)
+def test_archive_outage_is_not_reported_as_a_lost_majority_or_a_missing_file(cause):
+    error = combine_errors([UnavailableError("refused"), cause])
 
-    assert type(error) is UnavailableError
+    assert type(error) is ArchiveOutageError
     assert "secagg archive status" in str(error)
     assert "majority" not in str(error)

@@ -426,12 +426,17 @@ def test_rounds_continue_while_the_buckets_hang_or_are_down(create_archive, tmp_
         assert error.value.code == expected_code
     output = read_error_output("backup", archive.path, tmp_path / "backup", "--timeout", 2)
     assert "version 1 is archived, and the archive is unavailable" in " ".join(output.split())
+    assert "lacks files of version(s) 1 to 15; everything else" in " ".join(output.split())
+    output = read_error_output("restore", tmp_path / "backup", "--dry-run")
+    assert f"can restore version {HEAD_VERSION + GROUP_SIZE + 1}" in " ".join(output.split())
     output = read_error_output("evaluate", archive.path, "--version", 5, "--timeout", 2)
     assert "version 5 is archived" in " ".join(output.split())
 
     for server in archive.servers:
         server.start()
     archive.wait_until_moved(2)
+    run_command("backup", archive.path, tmp_path / "backup", "--timeout", 90)
+    run_command("restore", tmp_path / "backup", "--dry-run")
     run_command("model", "revert", archive.path, "--to", 9, "--accept-disclosure")
     archive.train_until(version := HEAD_VERSION + GROUP_SIZE + 2)
     weight = archive.deployment.read_model(version)["weight"]

@@ -97,7 +97,6 @@ def test_invalid_config_is_refused_without_its_values(tmp_path, destinations, ex
     assert SECRET not in "".join(traceback.format_exception(error.value))
 
 
-@pytest.mark.xfail(strict=True, reason="PROM-107: the message is that of the decoder")
 def test_invalid_prefix_is_explained_without_a_regular_expression(tmp_path):
     path = write_archive_config(tmp_path, [FIRST, SECOND | {"prefix": "pilot data"}])
 
@@ -144,6 +143,19 @@ def test_object_is_created_once_and_never_overwritten(tmp_path, servers):
         assert server.list_keys() == [f"a/b/federation/job/7-{BLOB.digest.hex()}"]
         assert server.read_blob(BLOB) == DATA
         assert server.list_socket_hosts() <= {"127.0.0.1", "::1"}
+
+
+def test_object_above_the_limit_of_one_request_is_written_in_parts(tmp_path, servers, monkeypatch):
+    monkeypatch.setattr("secagg.storage.archive.destination._MAX_PUT_BYTES", 2**20)
+    monkeypatch.setattr("secagg.storage.archive.destination._PART_BYTES", 5 * 2**20)
+    blob = create_blob_ref(7, data := bytes(6 * 2**20))
+    destination = open_buckets(tmp_path, servers).destinations[0]
+
+    asyncio.run(destination.write_blob("job", blob, data))
+
+    [item] = servers[0].open_store().list().collect()
+    assert item["e_tag"].strip('"').endswith("-2")
+    assert asyncio.run(destination.read_blob("job", blob)) == data
 
 
 def test_single_remaining_destination_is_only_readable(tmp_path, servers):

@@ -90,6 +90,11 @@ def back_up_cluster(
             )
             print_notes([note])
     incomplete_versions = {job: item.incomplete_versions for job, item in reports.items()}
+    if any(incomplete_versions.values()) and report.archive_error:
+        raise UnavailableError(
+            f"the backup lacks files of {_format_job_versions(incomplete_versions)}; everything "
+            f"else was copied. Repeat the command later, because {report.archive_error}"
+        )
     if any(incomplete_versions.values()):
         raise UnavailableError(
             f"the backup lacks files of {_format_job_versions(incomplete_versions)}, "

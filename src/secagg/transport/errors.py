@@ -34,6 +34,10 @@ HTTP_STATUS_BY_CODE = {
 }
 
 
+ARCHIVE_LOAD_MESSAGE = "is archived, and the node is loading it"
+"""Ends the message of a BUSY reply for which the node awaits a bucket."""
+
+
 class ErrorBody(msgspec.Struct, omit_defaults=True):
     code: ErrorCode
     message: str

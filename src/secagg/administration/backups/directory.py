@@ -96,6 +96,14 @@ class BackupIndex(Config, frozen=True, kw_only=True):
         return [blob for blob in list_stored_blobs(manifest, is_whole=is_whole) if blob != omitted]
 
 
+def _has_index(path: Path, index: BackupIndex) -> bool:
+    """JSON does not preserve the types of the values in `audit_records`."""
+    expected = msgspec.json.decode(encode_config(index), type=BackupIndex)
+    with contextlib.suppress(ConfigurationError):
+        return read_config(path, BackupIndex) == expected
+    return False
+
+
 class Backup:
     """The files of one backup directory, with the blobs of one job.
 
@@ -118,6 +126,7 @@ class Backup:
         self.federation = self
         """The default job's part, whose blobs include the rosters and the renewals."""
         self.index_path = path / "backup.json"
+        self._pending_index_path = path / "backup.json.new"
         self.checked_index_path = path / "backup.bin"
         self.ledger = LedgerDirectory(path / "ledger", has_two_copies=True)
         self.blobs = BlobStore(path / "blobs")
@@ -158,16 +167,23 @@ class Backup:
         self._should_verify_parity = True
         if not self.checked_index_path.exists():
             self.corrected_paths.add(self.checked_index_path)
-        # JSON does not preserve the types of the values in `audit_records`.
-        expected = msgspec.json.decode(encode_config(index), type=BackupIndex)
-        with contextlib.suppress(ConfigurationError):
-            if read_config(self.index_path, BackupIndex) == expected:
-                return
-        self.corrected_paths.add(self.index_path)
+        if not any(_has_index(path, index) for path in (self._pending_index_path, self.index_path)):
+            self.corrected_paths.add(self.index_path)
 
     def write_index(self, index: BackupIndex) -> None:
+        """The copy is durable first, so that the index has one wherever a run is killed."""
+        with contextlib.suppress(ConfigurationError):
+            if self._pending_index_path.exists() and _has_index(
+                self._pending_index_path, self.read_index()
+            ):
+                self._install_pending_index()
+        write_durably(self._pending_index_path, encode_config(index))
         write_state_file(self.checked_index_path, wire.encode(index))
-        write_durably(self.index_path, encode_config(index))
+        self._install_pending_index()
+
+    def _install_pending_index(self) -> None:
+        self._pending_index_path.replace(self.index_path)
+        sync_directory(self.path)
 
     def read_entry(self, entry_id: EntryId) -> Entry | None:
         """Read both copies from the disk, and not from the page cache."""

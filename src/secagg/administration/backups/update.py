@@ -27,11 +27,12 @@ from secagg.administration.queries.client import (
     EncodedManifest,
     iterate_available_evidence,
 )
-from secagg.administration.queries.failover import MissingFileError
+from secagg.administration.queries.failover import ArchiveOutageError, MissingFileError
 from secagg.cluster.rebuild_rules import is_recovery_entry
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol import chain, wire
+from secagg.protocol.archive import GroupRanges, is_version_archived
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
@@ -65,6 +66,8 @@ class BackupReport:
     """The fields above describe the default job, and these reports each other one."""
     saved_path: str | None = None
     """Where the run has kept the previous backup, because the cluster has discarded a job of it."""
+    archive_error: str | None = None
+    """Why the run has omitted archived files. The next run requests them again."""
 
 
 async def update_backup(
@@ -126,6 +129,9 @@ class _BackupRun:
             self._previous.unverified_versions if self._previous else ()
         )
         self._downloaded_count = 0
+        self._archived_groups: GroupRanges = ()
+        self._archive_errors: list[str] = []
+        """The jobs of a run share it."""
 
     async def run(self, report_progress: ProgressCallback) -> BackupReport:
         client, previous, config = self._client, self._previous, self._config
@@ -179,7 +185,8 @@ class _BackupRun:
         )
         self._backup.write_index(index)
         chain_copy.mark_released()
-        return replace(reports.pop(DEFAULT_JOB), other_jobs=reports)
+        archive_error = next(iter(self._archive_errors), None)
+        return replace(reports.pop(DEFAULT_JOB), other_jobs=reports, archive_error=archive_error)
 
     def _create_job_run(self, job: str) -> "_BackupRun":
         previous = self._previous.other_jobs.get(job) if self._previous else None
@@ -187,6 +194,7 @@ class _BackupRun:
             self._client.select_job(job), self._backup.select_job(job), previous, self._is_full
         )
         run._missing_rosters = self._missing_rosters  # A request for one takes a whole timeout.
+        run._archive_errors = self._archive_errors
         return run
 
     async def _fetch_head(self, stored_entry: Entry | None) -> EncodedManifest:
@@ -221,6 +229,7 @@ class _BackupRun:
         config = self._config
         verify_policy(config.authority_key, state.signed_policy, state.job)
         create_directory(self._backup.blobs.directory)
+        self._archived_groups = state.archived_groups
         await self._copy_missing_evidence(items)
         whole_versions = await self._copy_versions(items, report_progress)
         if base := state.signed_base:
@@ -439,10 +448,16 @@ class _BackupRun:
         store = self._backup.blobs
         if self._has_blob(store, blob):
             return True
+        is_archived = blob.attempt and is_version_archived(self._archived_groups, version)
+        if is_archived and self._archive_errors:  # Each request would take a whole timeout.
+            return False
         file = io.BytesIO()
         try:
             await self._client.download_blob(version, kind, blob, file)
         except MissingFileError:
+            return False
+        except ArchiveOutageError as error:
+            self._archive_errors.append(str(error))
             return False
         _write_protected(store, blob, file.getbuffer())
         self._downloaded_count += 1

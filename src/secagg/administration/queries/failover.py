@@ -8,7 +8,7 @@ from secagg.concurrency import wait_for_event
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
 from secagg.protocol.messages import Endpoint
 from secagg.transport.client import ArchiveUnavailableError
-from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.errors import ARCHIVE_LOAD_MESSAGE, ErrorCode, RequestError
 
 HEDGE_DELAY_SECONDS = 0.3
 """The next replica is asked if the previous one has not answered within this time."""
@@ -25,6 +25,10 @@ class MissingFileError(UnavailableError):
     """A replica answered that neither it nor its reachable peers have the requested file."""
 
 
+class ArchiveOutageError(UnavailableError):
+    """The replicas answer, but no bucket has supplied an archived file to them."""
+
+
 def is_retriable(error: SecaggError) -> bool:
     """NOT_FOUND is included, because callers ask only for what some replica has announced."""
     if isinstance(error, RequestError):
@@ -34,6 +38,12 @@ def is_retriable(error: SecaggError) -> bool:
 
 def _is_not_found(error: SecaggError) -> bool:
     return isinstance(error, RequestError) and error.code is ErrorCode.NOT_FOUND
+
+
+def _is_archive_error(error: SecaggError) -> bool:
+    """A load from a hung bucket can outlast the client's timeout."""
+    is_loading = isinstance(error, RequestError) and error.message.endswith(ARCHIVE_LOAD_MESSAGE)
+    return is_loading or isinstance(error, ArchiveUnavailableError)
 
 
 async def _cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
@@ -129,8 +139,8 @@ def combine_errors(errors: Sequence[SecaggError]) -> SecaggError:
             "no replica that answers has the requested files; start the other replicas, or see "
             f"the warnings of `secagg status`:{causes}"
         )
-    if any(isinstance(error, ArchiveUnavailableError) for error in errors):
-        return UnavailableError(
+    if any(map(_is_archive_error, errors)):
+        return ArchiveOutageError(
             "no replica that answers can read the archive; check its destinations with "
             f"`secagg archive status`:{causes}"
         )

@@ -20,7 +20,7 @@ from secagg.storage.archive.destination import STALL_SECONDS
 from secagg.storage.blobs import BlobReader, BlobStore
 from secagg.storage.history import is_snapshot, rebuild_model
 from secagg.transport.client import ArchiveUnavailableError
-from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.errors import ARCHIVE_LOAD_MESSAGE, ErrorCode, RequestError
 
 _PATH = "/v1/archive/blobs"
 _PREFETCH_COUNT = 3
@@ -160,7 +160,9 @@ class ArchiveReader:
             if task is not None:
                 await asyncio.wait([task], timeout=_LOAD_WAIT_SECONDS)
             if task is None or not task.done():
-                raise RequestError(ErrorCode.BUSY, f"{description}, and the node is loading it")
+                raise RequestError(
+                    ErrorCode.BUSY, f"version {manifest.version} {ARCHIVE_LOAD_MESSAGE}"
+                )
             try:
                 if (data := task.result()) is not None:
                     return data

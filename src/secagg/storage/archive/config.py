@@ -5,6 +5,7 @@ No message of this module repeats a value of the file.
 """
 
 import json
+import re
 import stat
 from pathlib import Path
 from typing import Annotated
@@ -21,6 +22,18 @@ MIN_DESTINATION_COUNT = 2
 _Name = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
 _Prefix = Annotated[str, msgspec.Meta(pattern=r"\A([\w-][\w.-]*(/[\w-][\w.-]*)*)?\Z")]
 _Credential = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]+\Z")]
+_RULES_BY_FIELD = {
+    **dict.fromkeys(
+        ("name", "bucket", "region"),
+        "a letter or a digit, and then at most 62 letters, digits, dots, hyphens or underscores",
+    ),
+    "prefix": "names of letters, digits, dots, hyphens or underscores, which begin with no dot, "
+    "and are separated by single slashes",
+    **dict.fromkeys(
+        ("access_key_id", "secret_access_key", "session_token"),
+        "one or more printable ASCII characters, without spaces",
+    ),
+}
 
 
 class DestinationConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -69,9 +82,7 @@ def read_archive_config(path: Path, *, is_read_only: bool = False) -> ArchiveCon
     except OSError as error:
         raise ConfigurationError(f"cannot read {path.name}: {error.strerror}") from None
     except (ValueError, msgspec.ValidationError) as error:
-        # A credential without its key would be reported as the name of an unknown field.
-        message = "an object has an unknown field" if "unknown field" in str(error) else error
-        raise ConfigurationError(f"{path.name} is invalid: {message}") from None
+        raise ConfigurationError(f"{path.name} is invalid: {_describe_error(error)}") from None
     for index, destination in enumerate(config.destinations):
         if cause := _describe_invalid_address(destination):
             raise ConfigurationError(f"{path.name} is invalid: destinations[{index}].{cause}")
@@ -94,6 +105,15 @@ def read_archive_config(path: Path, *, is_read_only: bool = False) -> ArchiveCon
             f"{path.name} has two destinations with the same endpoint, bucket and prefix"
         )
     return config
+
+
+def _describe_error(error: Exception) -> str:
+    message = str(error)
+    if "unknown field" in message:  # A credential without its key would be reported as its name.
+        return "an object has an unknown field"
+    if match := re.search(r"matching regex .* - at `\$\.(.*\.(\w+))`\Z", message):
+        return f"{match[1]} must be {_RULES_BY_FIELD[match[2]]}"
+    return message
 
 
 def _parse_http_url(text: str) -> URL | None:

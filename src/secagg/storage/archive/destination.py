@@ -27,6 +27,9 @@ if TYPE_CHECKING:
 STALL_SECONDS = 10.0
 _MIN_BYTES_PER_SECOND = 250e3
 _CHUNK_BYTES = 2**20
+_MAX_PUT_BYTES = 5 * 10**9
+"""AWS refuses a larger object in one request."""
+_PART_BYTES = 32 * 2**20
 _PROBE_JOB = "_probe"
 """No job has this name."""
 _ABSENT_BLOB = create_blob_ref(0, b"")
@@ -288,11 +291,13 @@ class Destination:
         from obstore.exceptions import AlreadyExistsError
 
         store = self._checksum_store if headers.has_checksum else self._store
+        is_multipart = data.nbytes > _MAX_PUT_BYTES  # Such an upload cannot have a condition.
         async with self._guard_request("write to", data.nbytes):
             with contextlib.suppress(AlreadyExistsError):
                 await store.put_async(
                     key,
                     data,
-                    mode="create" if headers.has_condition else "overwrite",
-                    use_multipart=False,
+                    mode="create" if headers.has_condition and not is_multipart else "overwrite",
+                    use_multipart=is_multipart,
+                    chunk_size=_PART_BYTES,
                 )
