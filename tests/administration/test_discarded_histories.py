@@ -309,9 +309,16 @@ def test_discard_guesses_no_tag_from_commands_that_a_restore_has_undone(
     assert read_stored_state(node).tags == {"moved": Tag(2, client.items[2].digest)}
 
 
-@pytest.mark.parametrize("format_version", [4, 5])
+@pytest.mark.parametrize(
+    ("format_version", "may_be_deleted"),
+    [
+        (5, False),
+        (4, True),
+        pytest.param(4, False, marks=pytest.mark.xfail(strict=True, reason="LOSS-108: ambiguous")),
+    ],
+)
 def test_tag_that_named_a_version_twice_returns_to_its_latest_kept_one(
-    client, node, tmp_path, format_version
+    client, node, tmp_path, format_version, may_be_deleted
 ):
     """A restore by a release with format 4 leaves the same log if it undoes two of the commands."""
     for version in (2, HEAD_VERSION, 1, HEAD_VERSION):
@@ -322,7 +329,7 @@ def test_tag_that_named_a_version_twice_returns_to_its_latest_kept_one(
 
     losses = run_recover(node, EARLIER_VERSION, accepts_disclosure=True)
 
-    expected_tags = {"moved": Tag(1, client.items[1].digest)} if format_version == 5 else {}
+    expected_tags = {} if may_be_deleted else {"moved": Tag(1, client.items[1].digest)}
     assert read_stored_state(node).tags == expected_tags
     assert ("The tag moved is deleted" in losses) == (not expected_tags)
 

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import zlib
+from unittest import mock
 
 import pytest
 
@@ -28,18 +29,20 @@ from secagg.cluster.migration.guards import (
 )
 from secagg.cluster.migration.log_position import read_log_position
 from secagg.cluster.migration.peer_ledgers import require_ledger_version
+from secagg.cluster.migration.replicated import ReplicatedMigration
 from secagg.cluster.status import read_supervisor_status
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import get_version_key
 from secagg.storage.etcd_gateway import EtcdGateway
 from secagg.storage.files import read_state_file, write_state_file
 from secagg.storage.ledger.directory import open_node_ledger
-from tests.support.commands import read_error_output, read_json_output
+from secagg.storage.ledger.entry import Entry
+from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.directories import hash_files
 from tests.support.killed_programs import KILL_PREAMBLE, kill_at_each_step
 from tests.support.ledger_files import read_all_records, read_stored_state
 from tests.support.replica_group import wait_until
-from tests.upgrade.released import HEAD_VERSION
+from tests.upgrade.released import HEAD_VERSION, extract_archive
 
 MIGRATION_PROGRAM = """
 import asyncio, pathlib
@@ -267,6 +270,57 @@ def test_ledger_of_an_earlier_upgrade_does_not_replace_later_stores(extract_fede
                 ),
                 f"{node.config.name} has the write",
             )
+
+
+@pytest.mark.parametrize(
+    ("has_own_store", "keeps_stores"), [(True, True), (False, True), (True, False)]
+)
+def test_restore_discards_no_store_that_its_operator_has_not_given_up(
+    extract_federation, has_own_store, keeps_stores
+):
+    """Beside a store of its own, the command has asked for all that preceded it."""
+    deployment = extract_federation(3, 3)
+    cluster, (restored, *others) = deployment.cluster, deployment.cluster.nodes.values()
+    if not has_own_store:
+        cluster.wipe_node("replica-1")
+    run_command(
+        "restore", deployment.path / "backup", restored.path, "--yes", "--accept-disclosure"
+    )
+    if has_own_store:
+        asyncio.run(commit_released_record(others, "secagg/last-write", b"confirmed"))
+
+    cluster.start_all_nodes()
+
+    for node in others:
+        wait_for_reason(node, "that the `recover` or `restore` on replica-1 has not seen")
+    assert all(map(has_released_store, others))
+    for node in [restored] if keeps_stores else others:
+        cluster.stop_nodes(node.config.name)
+        path = node.ledger_directory if keeps_stores else get_etcd_directory(node)
+        path.rename(node.path / "moved")
+        cluster.start_nodes(node.config.name)
+    for node in others:
+        wait_until(open_node_ledger(node).read_released, f"{node.config.name} has a ledger")
+        assert (read_stored_state(node).head_manifest.version == HEAD_VERSION) == keeps_stores
+        assert ("secagg/last-write" in read_all_records(node)) == (has_own_store and keeps_stores)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="HANG-120: the absent member may hold a later write"
+)
+def test_upgrade_completes_without_a_member(tmp_path):
+    async def obtain_entries():
+        node = extract_archive(tmp_path, 3, 3).node_directories[0]
+        status = mock.Mock(**{"set_status.side_effect": TimeoutError("it waits")})
+        async with contextlib.aclosing(ReplicatedMigration(node, status)) as migration:
+            reports = dict.fromkeys(["replica-1", "replica-2"], migration._report)
+            migration._survey_peers = mock.AsyncMock(return_value=(reports, {}))
+            migration._run_released_cluster = mock.AsyncMock(
+                return_value=[Entry(generation=0, offset=1)]
+            )
+            return await migration._obtain_entries()
+
+    assert asyncio.run(obtain_entries())
 
 
 @pytest.mark.parametrize("loses_disk", [False, True])

@@ -9,6 +9,8 @@ import os
 import secrets
 from pathlib import Path
 
+from secagg.storage.ledger.directory import LedgerDirectory
+
 logger = logging.getLogger(__name__)
 
 CORRUPTION_ERRORS = frozenset({errno.EBADMSG, errno.EUCLEAN})
@@ -25,8 +27,17 @@ def is_accessible(path: Path) -> bool:
         return False
 
 
-def rename_if_corrupt(path: Path, *, is_recursive: bool = False) -> None:
-    """A corrupt directory cannot be deleted. The new name begins with `corrupt-`."""
+def is_ledger_corrupt(ledger: LedgerDirectory) -> bool:
+    """Whether corrupt directories hide every copy of its entries."""
+    try:
+        ledger.list_ids()
+    except OSError as error:
+        return error.errno in CORRUPTION_ERRORS
+    return False
+
+
+def rename_if_corrupt(path: Path, *, is_recursive: bool = False) -> Path | None:
+    """A corrupt directory cannot be deleted. Return its new path, named `corrupt-*`, if any."""
     errors: list[OSError] = []
     for _ in os.walk(path, onerror=errors.append):
         if not is_recursive:
@@ -35,3 +46,5 @@ def rename_if_corrupt(path: Path, *, is_recursive: bool = False) -> None:
         target = path.with_name(f"corrupt-{path.name}-{secrets.token_hex(4)}")
         path.rename(target)
         logger.warning("moved %s to %s: %s", path, target, error.strerror)
+        return target
+    return None

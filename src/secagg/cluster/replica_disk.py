@@ -8,7 +8,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
-from secagg.cluster.corrupt_directories import CORRUPTION_ERRORS, rename_if_corrupt
+from secagg.cluster.corrupt_directories import is_ledger_corrupt, rename_if_corrupt
 from secagg.cluster.disk_evidence import DiskEvidence
 from secagg.cluster.rebuild_rules import (
     RANDOM_ID_BYTES,
@@ -152,11 +152,8 @@ class ReplicaDisk:
     def discard_corrupt_ledger(self) -> None:
         """Move aside a directory that the file system cannot list. A majority must be running."""
         with self._lock:
-            try:
-                self.ledger.list_ids()
-            except OSError as error:
-                if error.errno in CORRUPTION_ERRORS:
-                    rename_if_corrupt(self.ledger.path, is_recursive=True)
+            if is_ledger_corrupt(self.ledger):
+                rename_if_corrupt(self.ledger.path, is_recursive=True)
 
     def discard_foreign_entries(self, start: EntryHeader) -> None:
         """Move aside what follows a recovery of which the generation of `start` does not know."""

@@ -14,6 +14,7 @@ from secagg.administration.backups.archived_files import (
 )
 from secagg.administration.backups.directory import Backup
 from secagg.administration.progress import ProgressCallback, ignore_progress
+from secagg.cluster.corrupt_directories import is_ledger_corrupt
 from secagg.cluster.data_replacement import (
     finish_replacement,
     has_committed_replacement,
@@ -159,6 +160,8 @@ def _copy_store(
 def _copy_missing_entries(source_path: Path, node: NodeDirectory) -> int:
     """Copy only the ledger entries that the replica's own chain names, and return their count."""
     source, target = LedgerDirectory(source_path), open_node_ledger(node)
+    if is_ledger_corrupt(target):
+        return 0
     headers = target.read_headers()
     pending_ids = [target.read_released()]
     if head := select_head(headers.values()):

@@ -31,6 +31,7 @@ from secagg.administration.recovery.continuation import (
     open_job_blobs,
     prepare_continuation,
 )
+from secagg.administration.recovery.corrupt_blobs import replace_corrupt_blob_directories
 from secagg.administration.recovery.discarded_versions import DiscardVersions
 from secagg.administration.recovery.offered_files import copy_offered_files
 from secagg.administration.recovery.source_history import SourceHistory, read_source_history
@@ -145,11 +146,15 @@ async def recover_from_disk(
             choice = await choose_history(preview, pool, survey, summaries, file_ids, request)
             source = choice.history
             other_summaries = [*survey.peer_summaries.values(), *summaries.values()]
+            for job in source.states:
+                replace_corrupt_blob_directories(node, job, source.list_manifests(job))
             read_backs = await copy_offered_files(node, source, version, source_paths)
             continuation = await prepare_continuation(
                 node, choice, version, survey, source.iterate_entries
             )
             losses = [*choice.losses, *continuation.losses]
+            if migration.has_corrupt_ledger:
+                losses.append(f"{migration.describe_corrupt_ledger()}.")
             discards = [
                 DiscardVersions(kept_version, source.versions.get(job), accepts_disclosure, job)
                 for job, kept_version in continuation.versions.items()

@@ -36,6 +36,7 @@ from secagg.administration.progress import ProgressCallback, ignore_progress
 from secagg.administration.queries.client import EncodedManifest
 from secagg.administration.recovery.command_log import select_foreign_records
 from secagg.administration.recovery.continuation import open_job_blobs
+from secagg.administration.recovery.corrupt_blobs import replace_corrupt_blob_directories
 from secagg.administration.recovery.discarded_versions import DiscardVersions
 from secagg.administration.recovery.kept_commands import describe_discarded_bases
 from secagg.administration.recovery.later_records import LaterRecords, read_later_records
@@ -46,6 +47,7 @@ from secagg.administration.recovery.recover import (
 )
 from secagg.administration.recovery.source_history import read_genesis
 from secagg.administration.recovery.sources import Survey, survey_replicas
+from secagg.cluster.corrupt_directories import is_ledger_corrupt
 from secagg.cluster.data_replacement import (
     finish_replacement,
     lock_node_directory,
@@ -86,6 +88,7 @@ def open_backup(path: Path, sources: Sequence[Path], node: NodeDirectory | None 
     directories += [node.data_directory] if node else []
     genesis = read_genesis(node) if node else None
     ledgers = [LedgerDirectory(directory / "ledger") for directory in directories]
+    ledgers = [ledger for ledger in ledgers if not is_ledger_corrupt(ledger)]
 
     def read_fallback_blob(job: str, blob: wire.BlobRef) -> bytes | None:
         if genesis and blob.digest == wire.compute_digest(genesis.signed_roster):
@@ -144,6 +147,8 @@ async def restore_backup(
         ]
         if has_unread_store:
             findings.append(_describe_released_store(node, index))
+        if migration.has_corrupt_ledger:
+            findings.append(migration.describe_corrupt_ledger())
         later_data = "; ".join(findings) or None
         discards = _list_discards(
             has_unread_store, index, survey, versions, lost_versions, accepts_disclosure
@@ -303,6 +308,7 @@ def _copy_blobs(
     """Also copy the next version's certificate, which names a known sum on `version`."""
     store, items = open_job_blobs(node, backup.job), verified.history.manifests
     create_directory(node.get_job_directory(backup.job))
+    replace_corrupt_blob_directories(node, backup.job, (item.manifest for item in items))
     model = items[version].manifest.model
     released = collect_released_blobs(
         items[number].manifest for number in list_archived_versions(archived_groups)

@@ -14,6 +14,7 @@ from secagg.administration.backups.version_selection import NO_VERSION
 from secagg.administration.recovery.discarded_versions import is_version_discarded
 from secagg.configuration import Genesis, NodeDirectory
 from secagg.protocol import wire
+from secagg.protocol.manifest import Manifest
 from secagg.protocol.operations import AuditRecord
 from secagg.protocol.rounds.state import (
     ClusterState,
@@ -43,6 +44,11 @@ class SourceHistory:
     def iterate_entries(self) -> Iterator[Entry]:
         """Yield the intact entries of the chain, newest first."""
         return filter(None, (self.read_entry(item.id) for item in reversed(self.chain.headers)))
+
+    def list_manifests(self, job: str) -> list[Manifest]:
+        """Omit those that a gap has lost."""
+        keys = (get_version_key(version, job) for version in range(self.versions[job] + 1))
+        return [wire.decode(self.records[key], Manifest) for key in keys if key in self.records]
 
     @cached_property
     def federation(self) -> FederationState:

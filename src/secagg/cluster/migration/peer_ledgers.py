@@ -18,7 +18,9 @@ from secagg.cluster.rebuild_rules import (
     merge_recovery_ids,
 )
 from secagg.errors import UnavailableError
-from secagg.protocol.rounds.state import ClusterState, get_version_key
+from secagg.protocol import wire
+from secagg.protocol.operations import AuditRecord
+from secagg.protocol.rounds.state import ClusterState, get_audit_key, get_version_key
 from secagg.protocol.rounds.upgrade import upgrade_state
 from secagg.storage.ledger.entry import Entry
 
@@ -56,6 +58,20 @@ def has_outlived_stores(head: Entry, guards: Mapping[str, Guard]) -> bool:
     return all(
         name not in head.members and guard.version_count <= version_count
         for name, guard in guards.items()
+    )
+
+
+def is_store_discarded(recovery: Entry, written_at: float) -> bool:
+    """Whether the operator of `recovery` has given up a store whose log ends at that Unix time.
+
+    No command can read a stopped store. Only one that runs beside such a store asks the operator to
+    give up versions of an unknown number, and that covers none which were published afterwards.
+    """
+    prefix = get_audit_key(0).rstrip("0")
+    values = (value for key, value in recovery.records.items() if key.startswith(prefix))
+    return any(
+        record.values.get("newest_version", 0) is None and written_at <= record.time
+        for record in (wire.decode(value, AuditRecord) for value in values)
     )
 
 

@@ -51,6 +51,7 @@ from secagg.cluster.migration.peer_ledgers import (
     complete_export,
     has_outlived_stores,
     is_current_export,
+    is_store_discarded,
     require_ledger_version,
 )
 from secagg.cluster.peer_messages import Request
@@ -68,6 +69,7 @@ from secagg.storage.ledger.entry import Entry
 
 logger = logging.getLogger(__name__)
 
+_LOG_PATTERN = "member/wal/*.wal"
 _POLL_SECONDS = 0.2
 _RETRY_SECONDS = 2.0
 _QUORUM_WARNING_SECONDS = 30.0
@@ -117,7 +119,7 @@ class ReplicatedMigration:
         self._name = node.config.name
         self._replica_names = [replica.name for replica in node.config.replicas]
         # On a directory without a log, etcd would start a new, empty cluster.
-        has_log = any(files.get_etcd_directory(node).glob("member/wal/*.wal"))
+        has_log = any(files.get_etcd_directory(node).glob(_LOG_PATTERN))
         log_position = read_log_position(files.get_etcd_directory(node))
         guard = read_guard(node)
         position = (
@@ -178,6 +180,10 @@ class ReplicatedMigration:
             self._ledger_names = sorted(ledgers)
             head = await self._fetch_head(ledgers)
             has_majority = len(ledgers) >= get_majority_size(len(self._replica_names))
+            if head is not None and not has_majority and self._is_store_unreviewed(head):
+                self._report_unreviewed_store()
+                await asyncio.sleep(_POLL_SECONDS)
+                continue
             if head is not None and (has_majority or is_recovery_entry(head.header)):
                 # A cluster that has moved on is joined with an empty ledger.
                 return await self._copy_chain(head, ledgers) if head.generation == 0 else []
@@ -197,6 +203,23 @@ class ReplicatedMigration:
                 return await self._copy_chain(head, ledgers)
             elif entries := await self._run_released_cluster(reports, summaries):
                 return complete_export(entries, _get_positions(reports), ledgers.values())
+
+    def _is_store_unreviewed(self, head: Entry) -> bool:
+        if not (is_recovery_entry(head.header) and self._report.has_log):
+            return False
+        paths = files.get_etcd_directory(self._node).glob(_LOG_PATTERN)
+        return not is_store_discarded(head, max(path.stat().st_mtime for path in paths))
+
+    def _report_unreviewed_store(self) -> None:
+        names = ", ".join(self._ledger_names)
+        reason = (
+            "this replica's store of the previous release may have versions that the `recover` or "
+            f"`restore` on {names} has not seen. To keep the store, stop {names}, move data/ledger "
+            "elsewhere there, and start every replica. To discard it, stop this replica, move "
+            f"{files.get_etcd_directory(self._node)} elsewhere, and start it"
+        )
+        self._status.set_status(SupervisorState.WAITING, reason)
+        warn_once(logger, f"not serving: {reason}")
 
     def _select_members(self, reports: Mapping[str, MigrationReport]) -> set[str]:
         guards = {name: report.guard for name, report in reports.items()}

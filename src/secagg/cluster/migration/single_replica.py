@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from secagg.cluster.corrupt_directories import is_ledger_corrupt, rename_if_corrupt
 from secagg.cluster.migration import files
 from secagg.cluster.migration.export import (
     count_versions,
@@ -33,8 +34,19 @@ class Migration:
     entries: Sequence[Entry] | None = None
     """The new ledger, or None if the present one stays."""
     has_store: bool = False
+    has_corrupt_ledger: bool = False
+    """Any replica may have one. It then counts as empty."""
+
+    def describe_corrupt_ledger(self) -> str:
+        return (
+            f"The file system reports {self.node.ledger_directory} as corrupt. It may have later "
+            "versions and commands, which a repair such as `e2fsck` may recover. This command "
+            "renames it to corrupt-ledger-*, and continues without them"
+        )
 
     def commit_changes(self) -> None:
+        if self.has_corrupt_ledger:
+            rename_if_corrupt(self.node.ledger_directory, is_recursive=True)
         if self.entries is not None:
             if self.has_store:
                 invalidate_job_receipts(self.node)
@@ -45,14 +57,14 @@ class Migration:
     @contextlib.contextmanager
     def open_preview(self) -> Iterator[NodeDirectory]:
         """Yield the node with a temporary copy of the ledger that `commit_changes` installs."""
-        if self.entries is None:
+        if self.entries is None and not self.has_corrupt_ledger:
             yield self.node
             return
         preview = _PreviewDirectory(self.node.path)
         shutil.rmtree(preview.ledger_directory, ignore_errors=True)
         try:
             ledger = LedgerDirectory(preview.ledger_directory)
-            ledger.write_entries(self.entries)
+            ledger.write_entries(self.entries or ())
             if self.entries:
                 ledger.write_released(self.entries[-1].id)
             yield preview
@@ -100,6 +112,8 @@ def _plan_migration(node: NodeDirectory) -> Migration:
 def plan_stopped_migration(node: NodeDirectory) -> Migration:
     """Read the store for `recover`, or raise `ConfigurationError`. The caller locks `node`."""
     files.finish_migration(node)
+    if not files.has_released_store(node) and is_ledger_corrupt(open_node_ledger(node)):
+        return Migration(node, has_corrupt_ledger=True)
     if len(node.config.replicas) == 1:
         return _plan_migration(node)
     if files.has_released_store(node):
