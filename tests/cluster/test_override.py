@@ -2,11 +2,15 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from secagg.administration.recovery.sources import survey_replicas
+from secagg.cluster.high_water_mark import get_mark_path
+from secagg.cluster.rebuild_rules import Acknowledgements
 from secagg.cluster.recovery_token import RecoveryToken
 from secagg.errors import ConfigurationError
+from secagg.storage.files import read_state_file
 from tests.cluster.test_lost_disks import DISK_ERROR_PREAMBLE, assert_waits_for_holder
 from tests.cluster.test_restart import KILL_PREAMBLE, REBUILD_STEPS
 from tests.support.replica_group import (
@@ -395,8 +399,17 @@ def test_two_recoveries_that_do_not_know_of_each_other_wait_for_the_operator(rep
     assert_no_member_starts(*replicas)
 
 
-@pytest.mark.xfail(strict=True, reason="LOSS-94: no disk has evidence of the rollbacks")
-def test_two_snapshots_from_after_the_third_replica_stopped_lose_no_write(replicas):
+@pytest.mark.parametrize(
+    "keeps_marks",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="LOSS-94: no disk has evidence")
+        ),
+    ],
+)
+def test_two_snapshots_from_after_the_third_replica_stopped_lose_no_write(replicas, keeps_marks):
+    """Without the marks, the snapshots are those of whole node directories."""
     stopped, *others = replicas
     start_replicas(*replicas)
     assert_all_are_voters(replicas, {})
@@ -404,9 +417,21 @@ def test_two_snapshots_from_after_the_third_replica_stopped_lose_no_write(replic
     for replica in others:
         replica.copy_disk()
     others[0].write_value("key", b"acknowledged")
+    written_id = others[0].read_head().id
+
+    def has_mark(replica):
+        path = get_mark_path(replica.directory)
+        if path.exists():
+            mark = msgspec.msgpack.decode(read_state_file(path), type=Acknowledgements)
+            return mark.entry_ids[0][1] >= written_id
+
+    if keeps_marks:
+        wait_until(lambda: all(map(has_mark, others)), "both have recorded the write")
     kill_replicas(*others)
     for replica in others:
         replica.restore_disk()
+        if not keeps_marks:
+            get_mark_path(replica.directory).unlink(missing_ok=True)
 
     for replica in replicas:
         replica.start()

@@ -1,9 +1,11 @@
 """What `secagg coordinator recover` refuses, what it asks, and which history it selects."""
 
+import asyncio
 import shutil
 
 import pytest
 
+from secagg.administration.queries.watermark import accept_lost_versions
 from secagg.cluster.first_boot import prepare_first_boot
 from secagg.errors import ConfigurationError
 from secagg.protocol.rounds.state import get_version_key
@@ -17,8 +19,9 @@ from tests.integration.test_corrupt_state import (
     train_and_stop,
     wait_for_whole_ledgers,
 )
+from tests.integration.test_single_replica_rollback import roll_back_machine
 from tests.support.commands import read_error_output, run_command
-from tests.support.ledger_files import destroy_files, find_entry_paths
+from tests.support.ledger_files import destroy_files, find_entry_paths, read_stored_state
 from tests.support.replica_group import Replica, wait_until
 
 
@@ -118,7 +121,7 @@ def test_backup_from_before_a_rollback_does_not_replace_the_disks_history(
         deployment.change_settings(max_versions=max_versions)
     run_command("backup", deployment.path, tmp_path / "backup", "--timeout", 90)
     cluster.stop_nodes(name)
-    cluster.roll_back_node(name, "earlier")
+    roll_back_machine(cluster, name, "earlier")
     cluster.start_nodes(name)
     deployment.change_settings(max_versions=77)
     wait_for_whole_ledgers(deployment)
@@ -212,6 +215,34 @@ def test_restore_discards_no_version_of_a_replica_that_did_not_answer(
     assert deployment.get_status().head_version == 1
     assert deployment.call_client(lambda client: client.get_head()) == expected_head
     deployment.wait_until_complete(target.config.name)
+
+
+def test_three_replicas_return_to_the_discarded_versions(create_deployment, tmp_path):
+    """A backup of the recovered cluster continues afterwards."""
+    deployment, _ = train_and_stop(create_deployment, 3)
+    cluster, backup_path = deployment.cluster, tmp_path / "backup"
+    recovered, holder, _ = cluster.nodes.values()
+    expected_head = read_stored_state(holder).head
+    recover(recovered, "--version", 1, "--accept-disclosure")
+    cluster.start_nodes(recovered.config.name, holder.config.name)
+    digest = read_stored_state(recovered).head_digest
+    asyncio.run(accept_lost_versions(deployment.federation.operator_directory, 1, digest))
+    assert deployment.get_status().head_version == 1
+    run_command("authority", "sync", deployment.path, "--timeout", 90)
+    run_command("backup", deployment.path, backup_path, "--timeout", 90)
+    cluster.stop_nodes(*cluster.nodes)
+
+    assert "is at version 2" in recover(holder, "--from", open_node_ledger(holder).forks.path)
+
+    cluster.start_nodes(holder.config.name, recovered.config.name)
+    assert deployment.get_status().head_version == 2
+    cluster.start_all_nodes()
+    for name in cluster.nodes:
+        deployment.wait_until_complete(name)
+    assert deployment.call_client(lambda client: client.get_head()).data == expected_head
+    output = run_command("backup", deployment.path, backup_path, "--timeout", 90).stdout
+    assert "versions 0 to 2" in " ".join(output.split())
+    continue_training(deployment)
 
 
 @pytest.mark.xfail(

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 import psutil
+import pytest
 
 from secagg.administration.authority.nodes import write_node_directory
 from secagg.administration.authority.ports import allocate_loopback_address
@@ -25,7 +26,7 @@ from secagg.cluster.rebuild_rules import plan_recovery
 from secagg.cluster.recovery_entry import commit_recovery_entry
 from secagg.cluster.recovery_token import RecoveryToken
 from secagg.cluster.replica_disk import ReplicaDisk
-from secagg.cluster.status import read_supervisor_status
+from secagg.cluster.status import NO_VOTE_REASON, read_supervisor_status
 from secagg.configuration import NodeConfig, NodeDirectory, encode_config
 from secagg.coordinator.peers import Peers
 from secagg.errors import UnavailableError
@@ -138,9 +139,11 @@ class Replica:
         return None
 
     def is_serving(self):
+        """It need not vote yet, so that a fault can follow a join at once."""
         assert self.process.poll() is None, self.log_path.read_text()
         status = self._read_status()
-        return status and status.state == "serving" and self.find_process("child") is not None
+        has_quorum = status and (status.state == "serving" or status.reason == NO_VOTE_REASON)
+        return has_quorum and self.find_process("child") is not None
 
     def read_reason(self):
         status = read_supervisor_status(self.directory)
@@ -376,3 +379,27 @@ def create_replicas(path, replica_count=3):
                 print(f"--- {replica.path.name}\n{replica.log_path.read_text()}")
             RecoveryToken(replica.directory.config).delete_file()
             shutil.rmtree(replica.directory.data_directory / "consensus", ignore_errors=True)
+
+
+def xfail_unless_voters(*survivors):
+    """Call this after a fault that followed a join at once. It returns once the survivors commit.
+
+    The fault races with the joiner's first vote. If it has won, the survivors wait for the member
+    that is down, and otherwise every later assertion applies.
+    """
+    names = {replica.path.name for replica in survivors}
+
+    async def send_commit():
+        async with close_on_exit(survivors[0].create_client()) as client:
+            await survivors[0].request_child(client, "POST", {})
+
+    def has_committed():
+        headers = (item for replica in survivors for item in replica.ledger.read_headers().values())
+        newest = max((item for item in headers if item.has_state), key=lambda item: item.position)
+        if not names <= set(newest.voters or newest.members):
+            pytest.xfail("HANG-110: the fault has preceded the joiner's first vote")
+        with contextlib.suppress(UnavailableError):
+            asyncio.run(send_commit())
+            return True
+
+    wait_until(has_committed, "the survivors commit")

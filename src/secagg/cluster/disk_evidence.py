@@ -4,7 +4,8 @@ For it: a supervisor that has run since it caught up remembers what its replica 
 the disk still has all of that, the disk is verified, and a rebuild may do without an absent member.
 
 Against it: the files are a copy, or the disk lacks an entry that the replica once reported to its
-peers. Evidence against a majority makes a rebuild wait, because a write may be lost.
+peers or recorded outside its data directory. Evidence against a majority makes a rebuild wait,
+because a write may be lost.
 """
 
 import contextlib
@@ -19,6 +20,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from secagg.cluster.high_water_mark import get_mark_path, write_mark
 from secagg.cluster.rebuild_rules import Acknowledgements, LedgerSummary, list_repeated_starts
 from secagg.configuration import NodeDirectory
 from secagg.memory_files import create_memory_descriptor
@@ -87,6 +89,8 @@ class DiskEvidence:
     def __init__(self, directory: NodeDirectory) -> None:
         self._anchor_path = directory.data_directory / "anchor"
         self._record_path = directory.data_directory / "disk-evidence"
+        self._name = directory.config.name
+        self._mark_path = get_mark_path(directory)
         self._released_paths = open_node_ledger(directory).list_released_paths()
         self._record_lock = threading.Lock()
         self._recovery_ids: tuple[bytes, ...] = ()
@@ -138,8 +142,17 @@ class DiskEvidence:
             summary,
             is_verified=confirmations is not None and confirmations.is_stored(summary.headers),
             is_copy=is_copy,
-            acknowledgements=record.acknowledgements,
+            acknowledgements=self._add_mark(record.acknowledgements),
         )
+
+    def _add_mark(self, stored: Acknowledgements) -> Acknowledgements:
+        """The mark outlasts a rollback of the data directory alone."""
+        with contextlib.suppress(OSError, CorruptFileError, msgspec.DecodeError):
+            mark = msgspec.msgpack.decode(read_state_file(self._mark_path), type=Acknowledgements)
+            if not stored.entry_ids or stored.recovery_ids == mark.recovery_ids:
+                entry_ids = dict(sorted((*stored.entry_ids, *mark.entry_ids)))  # The higher stays.
+                return Acknowledgements(mark.recovery_ids, tuple(entry_ids.items()))
+        return stored
 
     def _read_record(self) -> _Record:
         with contextlib.suppress(FileNotFoundError, CorruptFileError, msgspec.DecodeError):
@@ -191,3 +204,6 @@ class DiskEvidence:
             if acknowledgements != earlier:
                 identity = _COPY_IDENTITY if self._is_copy(record) else record.anchor_identity
                 self._write_record(_Record(identity, acknowledgements))
+                if own_id := merged.get(self._name):
+                    mark = Acknowledgements(recovery_ids, ((self._name, own_id),))
+                    write_mark(self._mark_path, msgspec.msgpack.encode(mark))

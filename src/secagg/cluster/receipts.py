@@ -54,6 +54,12 @@ def invalidate_job_receipts(directory: NodeDirectory) -> None:
     write_durably(_get_path(directory, "job-salt"), os.urandom(16))
 
 
+def create_history_tag(directory: NodeDirectory) -> str:
+    """Return a value that changes whenever any job's receipts become invalid."""
+    salts = b" ".join(_read_file(_get_path(directory, suffix)) for suffix in ("salt", "job-salt"))
+    return hmac.digest(directory.key_path.read_bytes(), b"history" + salts, "sha256").hex()
+
+
 def _compute_successor_tag(directory: NodeDirectory) -> bytes:
     return hmac.digest(directory.key_path.read_bytes(), b"successor", "sha256")
 

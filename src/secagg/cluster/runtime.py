@@ -28,7 +28,7 @@ from secagg.cluster.membership import format_cluster_flags
 from secagg.cluster.processes import ChildGroup
 from secagg.cluster.reports import ReportExchange
 from secagg.cluster.restart_causes import Restart, RestartCauses
-from secagg.cluster.status import StatusWriter, SupervisorState
+from secagg.cluster.status import NO_VOTE_REASON, StatusWriter, SupervisorState
 from secagg.cluster.switch import TaskSwitch
 from secagg.concurrency import (
     get_monotonic_time,
@@ -58,6 +58,7 @@ _START_POLL_SECONDS = 0.03
 _REPORT_INTERVAL_SECONDS = 0.5
 _DIRECTORY_POLL_SECONDS = _VOTER_POLL_SECONDS = 1.0
 _VOTER_TIMEOUT_SECONDS = 2.0
+_FIRST_VOTE_POLL_SECONDS = 0.25
 _BOOTSTRAP_STAGGER_SECONDS = 0.1
 """A new etcd member queries its peers before it answers them, with a timeout of 1 s each."""
 _REPEATED_DAMAGE_SECONDS = 60.0
@@ -284,14 +285,24 @@ class ReplicaRuntime:
                     self._exchange.voter_names = ()
                 await sleep_aligned(_VOTER_POLL_SECONDS)
 
+    async def _report_first_vote(self, start: EntryHeader) -> NoReturn:
+        """An operator may stop the next replica as soon as this one is serving."""
+        while self._directory.config.name not in self._exchange.voter_names:
+            self._status.set_status(SupervisorState.REJOINING, NO_VOTE_REASON)
+            await asyncio.sleep(_FIRST_VOTE_POLL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self._read_tail(start)
+        self._status.set_status(SupervisorState.SERVING)
+        await wait_until_cancelled()
+
     async def _serve_forever(self, start: EntryHeader) -> NoReturn:
         await retry_until_available(self._gateway.get_status, _START_POLL_SECONDS)
         await retry_until_available(lambda: self._read_tail(start), _START_POLL_SECONDS)
         self._exchange.has_leader = True
         self._confirm_launch(start)
         self.last_restart = Restart("")
-        self._status.set_status(SupervisorState.SERVING)
         await run_until_first_raises(
+            self._report_first_vote(start),
             repeat_forever(self._eviction.remove_revoked_members, EVICTION_POLL_SECONDS),
             repeat_forever(Compaction(self._gateway).run_step, COMPACTION_INTERVAL_SECONDS),
         )

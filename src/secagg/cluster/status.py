@@ -13,6 +13,8 @@ from secagg.storage.files import create_directory
 
 logger = logging.getLogger(__name__)
 
+NO_VOTE_REASON = "its etcd member runs, but the ledger does not count its vote yet"
+
 
 class SupervisorState(enum.StrEnum):
     WAITING = "waiting"

@@ -138,7 +138,11 @@ def get_inherited_mode(path: Path, mode: int) -> int:
 
 def write_state_file(path: Path, data: bytes, mode: int = 0o600) -> None:
     """Like `write_durably`, with a line that holds the checksum of `data` before it."""
-    write_durably(path, _format_checksum(data) + b"\n" + data, mode)
+    write_durably(path, add_checksum(data), mode)
+
+
+def add_checksum(data: bytes) -> bytes:
+    return _format_checksum(data) + b"\n" + data
 
 
 def read_state_file(path: Path) -> bytes:

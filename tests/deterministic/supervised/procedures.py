@@ -4,7 +4,7 @@ import shutil
 
 from cryptography import x509
 
-from secagg.cluster.status import SupervisorState, read_supervisor_status
+from secagg.cluster.status import NO_VOTE_REASON, SupervisorState, read_supervisor_status
 from secagg.protocol.rounds.state import ClusterState
 from secagg.protocol.wire import compute_digest, decode
 from secagg.storage.ledger.chain import select_head
@@ -18,9 +18,13 @@ _MAX_COMMAND_COUNT = 8
 
 
 def is_serving(world, node):
+    """It need not vote yet, so that a fault can follow a join at once."""
     status = read_supervisor_status(node.directory)
     has_store = len(world.nodes) == 1 or world.etcd.find_member(node)
-    return "core" in node.loops and has_store and status and status.state is SupervisorState.SERVING
+    has_quorum = status and (
+        status.state is SupervisorState.SERVING or status.reason == NO_VOTE_REASON
+    )
+    return "core" in node.loops and has_store and has_quorum
 
 
 def is_voter(world, node):

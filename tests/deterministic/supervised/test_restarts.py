@@ -16,13 +16,15 @@ from secagg.cluster.data_replacement import finish_replacement
 from secagg.cluster.migration.startup import migrate_replica
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.cluster.single_replica import find_ledger_damage
-from secagg.cluster.status import StatusWriter
+from secagg.cluster.status import StatusWriter, SupervisorState, read_supervisor_status
 from secagg.errors import UnavailableError
 from tests.deterministic import faults
 from tests.deterministic.federation import Layout, write_federation
 from tests.deterministic.supervised import faults as node_faults
 from tests.deterministic.supervised import procedures
+from tests.deterministic.supervised.schedules import allow_lost_attempts
 from tests.deterministic.supervised.test_staged_faults import confirm_command, open_idle_world
+from tests.deterministic.supervised.world import open_supervised_world
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -219,5 +221,58 @@ def test_running_majority_continues_without_a_member(inject_faults, replica_coun
         running = [node for node in nodes if node not in absent[1:]]
         procedures.wait_until_healed(world, running, timeout_seconds=30)
         confirm_command(world)
+    if not has_continued:
+        raise MajorityWaitsError
+
+
+def test_returning_replica_is_serving_only_once_it_votes():
+    with open_idle_world() as (world, (*_, returning)):
+        remove_replica(world, returning)
+        returning.boot()
+        world.wait_until(lambda: "core" in returning.loops, 30, "its core starts")
+        returning.loops["core"].block_until(world.now + 1.0)
+
+        def is_serving():
+            return read_supervisor_status(returning.directory).state is SupervisorState.SERVING
+
+        world.wait_until(is_serving, 60, "it is serving")
+
+        assert returning.name in world.ledger.tail.voters
+
+
+@pytest.mark.parametrize(
+    "is_restart_slow",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=MajorityWaitsError,
+                reason="HANG-110: the leader has no vote yet",
+            ),
+        ),
+    ],
+)
+def test_follower_fails_one_attempt_after_the_leader(is_restart_slow):
+    """The simulator's fault schedule, without its wait for a vote. A slow restart ends with it."""
+    with open_supervised_world(0, Layout()) as world:
+        allow_lost_attempts(world)
+        world.wait_for_version(1, 600)
+        world.wait_until(lambda: world.phase == "upload", 60, "the uploads begin")
+        first, version = world.leader, world.checker.head_version
+        if is_restart_slow:
+            remove_replica(world, first)
+        else:
+            faults.crash(world, first, 0.5)
+        world.wait_for_version(version + 1, 60)
+        world.wait_until(lambda: world.phase == "reveal", 60, "the next attempt is revealed")
+
+        next(node for node in world.nodes if node not in (first, world.leader)).crash()
+        if is_restart_slow:
+            first.boot()
+
+        expected_version = world.checker.head_version + 2
+        has_continued = world.run_for(30, lambda: world.checker.head_version >= expected_version)
     if not has_continued:
         raise MajorityWaitsError

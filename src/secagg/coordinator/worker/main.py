@@ -95,11 +95,13 @@ async def run_worker(services: ProcessServices) -> None:
     admission = Admission(services.links)
     ingest = IngestClient(services.default_job)
 
+    def open_receipts(job: str) -> HeadReceipts | None:
+        is_single = is_single_replica(services.directory)
+        return HeadReceipts(services.directory, job) if is_single else None
+
     @functools.cache
     def get_hub(job: str) -> SessionHub:
-        is_single = is_single_replica(services.directory)
-        receipts = HeadReceipts(services.directory, job) if is_single else None
-        job_services = services.get_job(job)
+        job_services, receipts = services.get_job(job), open_receipts(job)
         documents = HeadDocumentLoader(job_services.follower, job_services.blobs)
         return SessionHub(job_services.follower, services.credentials, documents, receipts)
 
@@ -128,7 +130,7 @@ async def run_worker(services: ProcessServices) -> None:
     async def run_hub(job_services: NodeServices) -> None:
         await get_hub(job_services.job).run()
 
-    router = SessionRouter(services.links, admission, get_hub)
+    router = SessionRouter(services.links, admission, get_hub, open_receipts)
     peer_server = serve_forever(
         [
             web.get("/v1/ready", router.confirm_readiness),

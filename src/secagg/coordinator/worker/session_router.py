@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from aiohttp import WSCloseCode, WSMsgType, web
 
+from secagg.cluster.receipts import HeadReceipts
 from secagg.coordinator.http import parse_integer
 from secagg.coordinator.replica_links import ReplicaLinks
 from secagg.coordinator.worker.admission import Admission, get_connection
@@ -59,8 +60,13 @@ class SessionRouter:
     """A site has one session in the hub of each job that it names, and the federation has."""
 
     def __init__(
-        self, links: ReplicaLinks, admission: Admission, get_hub: Callable[[str], SessionHub]
+        self,
+        links: ReplicaLinks,
+        admission: Admission,
+        get_hub: Callable[[str], SessionHub],
+        open_receipts: Callable[[str], HeadReceipts | None] = lambda job: None,
     ) -> None:
+        self._open_receipts = open_receipts
         self._links = links
         self._admission = admission
         self._get_hub = get_hub
@@ -108,6 +114,9 @@ class SessionRouter:
                 # A recovery may have discarded the job together with the records of its spending.
                 if isinstance(message, Report) and message.spent_rho:
                     self._links.send_spent_rho(index, message.spent_rho)
+                receipt = message.head_receipt if isinstance(message, Report) else b""
+                if receipt and (receipts := self._open_receipts(job)):
+                    receipts.store_receipt(receipt, head_version=0)
                 await websocket.send_bytes(encode(wrap_message(job, UnknownJob())))
 
         def set_departures(departure: Departure) -> None:

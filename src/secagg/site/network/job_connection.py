@@ -34,6 +34,7 @@ ResultT = TypeVar("ResultT")
 
 _MAX_QUEUED_REQUESTS = 64
 _MAX_HEAD_DOCUMENT_COUNT = 4
+_UNKNOWN_JOB_CAUSE = "the federation has no such job; `secagg job list` prints the names"
 _MAX_SKIPPED_REPORT_COUNT = 3
 """A node announces changes that no attempt depends on only in its reply to a report."""
 DEFAULT_HEARTBEAT_SECONDS = 1.0
@@ -133,6 +134,8 @@ class JobConnection:
 
     async def send_report(self, *, skips_unchanged: bool = False) -> None:
         report = self._build_report()
+        if self._suspension_cause == _UNKNOWN_JOB_CAUSE:  # A rollback may have undone its creation.
+            report = replace(report, head_receipt=self._guard.state.head_receipt)
         is_skippable = skips_unchanged and self._skipped_report_count < _MAX_SKIPPED_REPORT_COUNT
         # Without a status, the report is what subscribes the site to a job that is created later.
         if is_skippable and self.status is not None and report == self._last_report:
@@ -175,7 +178,7 @@ class JobConnection:
             self.changed.notify()
 
     def record_unknown_job(self) -> None:
-        self._suspend("the federation has no such job; `secagg job list` prints the names")
+        self._suspend(_UNKNOWN_JOB_CAUSE)
 
     def _suspend(self, cause: str) -> None:
         """The site's other jobs continue, and this one does with the next acceptable status."""
