@@ -21,7 +21,9 @@ Every decision comes from `secagg.cluster.rebuild_rules`. The model supplies the
 - A disk that missed a recovery counts as faulty until it has caught up. Alternatively it is intact,
   and either the recovered disk returns to any state since the command, or one member's is wiped.
 - A recovery has read only its sources, and must not take effect beside an intact disk with a
-  released record that is in the history of none of them. The command reaches no running replica.
+  released record that is in the history of none of them. The command reaches no running replica,
+  except that with `has_disk_nonces` it reads the empty ones.
+- Beside a recovery entry, a wiped disk may instead show a file copy of any earlier entries.
 
 The model omits single replicas, gaps, `lost_id`, the deletion of other branches, and how `recover`
 ranks an unused recovery by its versions. Tests on real processes cover those.
@@ -36,6 +38,8 @@ import itertools
 import random
 from collections import deque
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from secagg.cluster import rebuild_rules as rules
 from secagg.storage.ledger.entry import EntryHeader, EntryId, Review
@@ -56,6 +60,7 @@ class Safeguard(enum.Enum):
     FIX_QUORUM_ONCE = "The token of a recovery names one majority, and never another."
     POLL_FOR_JOIN = "A peer that vouches for a running majority polls it after the join began."
     MARK_WHOLE_CHAIN = "An empty disk counts as a ledger only once it has the whole chain."
+    REPLACE_DISK_NONCE = "A supervisor replaces its disk nonce whenever it stores an entry."
 
 
 class Bounds(NamedTuple):
@@ -68,6 +73,7 @@ class Bounds(NamedTuple):
     removed: Safeguard | None = None
     has_all_members: bool = True
     """Otherwise the initial entry omits one replica, whose disk is intact."""
+    has_disk_nonces: bool = False
 
 
 class Entry(NamedTuple):
@@ -104,6 +110,8 @@ class Replica(NamedTuple):
     """The recovery entries whose token names it."""
     rejections: int = 0
     is_wiped: bool = False
+    read_by: int = 0
+    """The recovery entries whose command has read its disk nonce. It stands for that nonce."""
 
 
 class State(NamedTuple):
@@ -299,6 +307,8 @@ class Model:
 
     def _write_entries(self, state, index, mask, *, is_partial=False):
         replica = state.replicas[index]
+        if replica.read_by and self._has(Safeguard.REPLACE_DISK_NONCE):
+            state = update_replica(state, index, read_by=0)
         is_wiped = replica.is_wiped and is_partial and self._has(Safeguard.MARK_WHOLE_CHAIN)
         if replica.is_faulty or (not mask & ~replica.disk and is_wiped == replica.is_wiped):
             return state
@@ -511,12 +521,15 @@ class Model:
             **fields,
         )
 
-    def _list_summaries(self, headers, disk, is_uncertain, is_wiped, rejections, quorum, can_store):
+    def _list_summaries(
+        self, headers, disk, is_uncertain, is_wiped, rejections, quorum, can_store, read_by
+    ):
         extra_masks = list_submasks((1 << len(headers)) - 1 & ~disk) if is_uncertain else [0]
         if self._generator and len(extra_masks) > 3:
             extra_masks = [0, *self._generator.sample(extra_masks, 2)]
         rejected_ids = frozenset(headers[index].recovery_ids[-1] for index in list_bits(rejections))
         fields = {"rejected_ids": rejected_ids, "recovery_quorum": quorum, "can_store": can_store}
+        fields["disk_nonce"] = bytes([read_by])
         fields["is_verified"] = not (is_uncertain or is_wiped)
         summaries = (
             self._create_summary(
@@ -536,7 +549,8 @@ class Model:
             quorum = (get_headers(state)[index].id, names) if names else None
         disk = 0 if is_stale else replica.disk
         is_uncertain = (replica.is_faulty and not replica.is_wiped) or is_stale
-        return i, (disk, is_uncertain, replica.is_wiped, replica.rejections, quorum, can_store)
+        offer = (disk, is_uncertain, replica.is_wiped, replica.rejections, quorum, can_store)
+        return i, (*offer, replica.read_by)
 
     def _list_plans(self, headers, offers):
         """Return the outcome for every content that the uncertain disks can have."""
@@ -577,6 +591,24 @@ class Model:
                 action = f"a rebuild by {group} from {head}"
                 if self._find_adopted_recovery(state, head, action) == head:
                     self._check_review(state, group, head)
+        if recoveries and state.adoption:
+            self._check_file_copies(state)
+
+    def _check_file_copies(self, state):
+        """A copy must not complete the majority of an outdated recovery. This draws nothing."""
+        headers = get_headers(state)
+        old_mask = (1 << list_recoveries(state)[0]) - 1
+        for i, j in itertools.permutations(self._indexes, 2):
+            if not state.replicas[i].is_wiped or state.replicas[j].is_faulty:
+                continue
+            (other,) = self._get_summaries(headers, *self._describe_offer(state, j)[1])
+            fields = {"disk_nonce": bytes([state.replicas[i].read_by]), "is_copy": True}
+            for mask in list_submasks(old_mask)[1:]:
+                copy = self._create_summary(headers, mask, has_ledger=True, **fields)
+                plan = rules.plan_rebuild(self._names, {NAMES[i]: copy, NAMES[j]: other})
+                if not isinstance(plan, str) and rules.is_recovery_entry(plan.head):
+                    action = f"a rebuild by {j} and a copy on {i}"
+                    self._find_adopted_recovery(state, get_index(plan.head), action)
 
     def _check_review(self, state, group, recovery):
         unreviewed = find_unreviewed_mask(state, recovery) & state.entries[state.released].history
@@ -706,15 +738,31 @@ class Model:
                     recovery_ids=(*plan.known_ids, new_id),
                     has_records=True,
                     start=index,
-                    review=plan.review,
+                    review=self._add_disk_nonces(plan.review, index),
                     reviewed=functools.reduce(int.__or__, histories),
                 )
                 successor = update_replica(
                     successor, i, disk=replica.disk | chain | 1 << index, is_wiped=False
                 )
+                if self._bounds.has_disk_nonces:
+                    successor = self._read_empty_disks(successor, index)
                 action = f"recover {index} on {where} from {head}"
                 yield f"{action}, without a token", successor
                 yield action, update_replica(successor, i, token=1 << index)
+
+    def _add_disk_nonces(self, review, recovery):
+        if not self._bounds.has_disk_nonces:
+            return review
+        masks = range(2 << self._bounds.entry_count)
+        nonces = tuple(bytes([mask]) for mask in masks if mask >> recovery & 1)
+        return replace(review, disk_nonces=nonces)
+
+    def _read_empty_disks(self, state, recovery):
+        replicas = tuple(
+            item._replace(read_by=item.read_by | (item.is_wiped and not item.disk) << recovery)
+            for item in state.replicas
+        )
+        return state._replace(replicas=replicas)
 
     def _wipe_other_disks(self, state, i):
         replicas = tuple(

@@ -1,6 +1,9 @@
 """The rebuild's rules hold in every small schedule, and none of them can be removed."""
 
+import re
+
 import pytest
+from msgspec.structs import replace
 
 from secagg.cluster import rebuild_rules as rules
 from secagg.storage.ledger.entry import EntryHeader, Position
@@ -94,6 +97,55 @@ def test_search_fails_if_a_token_names_a_second_majority():
     assert not replay_actions(bounds, actions)
     with pytest.raises(InvariantError, match="omits the released entry 3"):
         replay_actions(bounds._replace(removed=Safeguard.FIX_QUORUM_ONCE), actions)
+
+
+def find_schedule(bounds, patterns):
+    """Like `replay_actions`, for regular expressions, because each step renumbers the replicas."""
+    model, states = Model(bounds), {create_initial_state(bounds)}
+    for pattern in (*patterns, "no action"):
+        reached_states, states = states, set()
+        for state in reached_states:
+            steps = (step for kind in model.list_step_kinds(state) for step in kind(state))
+            states.update(normalize_state(item) for name, item in steps if re.match(pattern, name))
+    return reached_states
+
+
+ABANDONED_RECOVERY = [
+    "recover 1 on replica ., the last disk, from 0$",
+    "replica . names the quorum",
+    "recover 2 on replica ., the last disk, from 0$",
+    "replica . names the quorum",
+    r"rebuild 3 by \(., .\) from 2",
+    "replica . confirms start 3",
+    "start 3 is launched, and replica . reads as empty",
+]
+"""Two recoveries each count on one empty disk, which serves the second and is emptied again."""
+
+
+def test_empty_disk_completes_a_majority_only_while_it_has_the_nonce_that_was_read():
+    bounds = Bounds(3, 3, 2, **PLAIN, has_disk_nonces=True)
+
+    assert find_schedule(bounds, ABANDONED_RECOVERY)
+    assert not find_schedule(bounds._replace(has_disk_nonces=False), ABANDONED_RECOVERY)
+    with pytest.raises(InvariantError, match="adopts the outdated recovery 1"):
+        find_schedule(bounds._replace(removed=Safeguard.REPLACE_DISK_NONCE), ABANDONED_RECOVERY)
+
+
+def test_search_fails_if_a_file_copy_completes_the_majority_of_a_recovery(monkeypatch):
+    has_enough_witnesses = rules.has_enough_witnesses
+
+    def count_copies_too(recovery, summaries, replica_count):
+        summaries = {name: replace(item, is_copy=False) for name, item in summaries.items()}
+        return has_enough_witnesses(recovery, summaries, replica_count)
+
+    monkeypatch.setattr(rules, "has_enough_witnesses", count_copies_too)
+
+    with pytest.raises(InvariantError, match=r"a copy on . adopts the outdated recovery 1"):
+        find_schedule(Bounds(3, 3, 2, **PLAIN, has_disk_nonces=True), ABANDONED_RECOVERY)
+
+
+def test_no_random_schedule_with_disk_nonces_loses_a_released_entry():
+    assert search_randomly(Bounds(3, 5, 2, **PLAIN, has_disk_nonces=True), 500)[1] == []
 
 
 def select_oldest_start(starts, replica_count):

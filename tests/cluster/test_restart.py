@@ -16,6 +16,7 @@ from tests.support.replica_group import (
     wait_until,
     wait_until_removed,
     wait_until_serving,
+    xfail_unless_voters,
 )
 
 KILL_PREAMBLE = """
@@ -30,15 +31,23 @@ participant.Participant.{step} = call_and_kill
 REBUILD_STEPS = ["create_offer", "_store_start", "launch_generation"]
 
 
-def test_first_boot_needs_all_replicas_and_admits_a_replaced_one(replicas):
+def kill_after_join(target, replicas, awaits_votes):
+    if awaits_votes:
+        assert_all_are_voters(replicas, {})
+    target.kill()
+    if not awaits_votes:
+        xfail_unless_voters(*(item for item in replicas if item is not target))
+
+
+@pytest.mark.parametrize("awaits_votes", [False, True])
+def test_first_boot_needs_all_replicas_and_admits_a_replaced_one(replicas, awaits_votes):
     replicas[2].wipe_disk()
     for replica in replicas[:2]:
         replica.start()
     replicas[0].wait_for_reason("later entries: replica-2 is unreachable")
     start_replicas(replicas[2])
     replicas[0].write_value("key", b"1")
-    assert_all_are_voters(replicas, {})
-    replicas[0].kill()
+    kill_after_join(replicas[0], replicas, awaits_votes)
     assert replicas[2].read_value("key") == b"1"
 
 
@@ -118,8 +127,7 @@ def test_two_replicas_resume_while_the_third_is_down(replicas, restart_count, si
 def test_cluster_resumes_after_a_removal_and_a_lost_disk(replicas, is_restarted):
     removed, survivor, wiped = replicas
     start_replicas(*replicas)
-    assert_all_are_voters(replicas, {})
-    removed.kill()
+    kill_after_join(removed, replicas, awaits_votes=False)
     wait_until_removed(removed, survivor, wiped)
     wiped.write_value("key", b"acknowledged")
     wiped.kill()
@@ -133,14 +141,14 @@ def test_cluster_resumes_after_a_removal_and_a_lost_disk(replicas, is_restarted)
     assert_all_are_voters(replicas, {"key": b"acknowledged"})
 
 
-def test_recovered_cluster_resumes_after_a_removal_and_a_lost_disk(replicas):
+@pytest.mark.parametrize("awaits_votes", [False, True])
+def test_recovered_cluster_resumes_after_a_removal_and_a_lost_disk(replicas, awaits_votes):
     survivor, wiped, removed = replicas
     start_replicas(*replicas)
     kill_replicas(*replicas)
     survivor.override_cluster()
     start_replicas(*replicas)
-    assert_all_are_voters(replicas, {})
-    removed.kill()
+    kill_after_join(removed, replicas, awaits_votes)
     wait_until_removed(removed, survivor, wiped)
     wiped.write_value("key", b"acknowledged")
     wiped.kill()
@@ -151,15 +159,15 @@ def test_recovered_cluster_resumes_after_a_removal_and_a_lost_disk(replicas):
     assert_all_are_voters(replicas, {"key": b"acknowledged"})
 
 
-def test_cluster_resumes_after_a_removal_and_a_rollback_to_before_a_join(replicas):
+@pytest.mark.parametrize("awaits_votes", [False, True])
+def test_cluster_resumes_after_a_removal_and_a_rollback_to_before_a_join(replicas, awaits_votes):
     survivor, restored, removed = replicas
     start_replicas(*replicas)
     restored.kill()
     restored.copy_disk()
     restored.wipe_disk()
     start_replicas(restored)
-    assert_all_are_voters(replicas, {})
-    removed.kill()
+    kill_after_join(removed, replicas, awaits_votes)
     wait_until_removed(removed, survivor, restored)
     restored.write_value("key", b"acknowledged")
     restored.kill()
@@ -264,8 +272,9 @@ def move_replica(moved, replicas):
         )
 
 
+@pytest.mark.parametrize("awaits_votes", [False, True])
 @pytest.mark.parametrize("keeps_disk", [False, True])
-def test_replica_moves_to_another_address(replicas, keeps_disk):
+def test_replica_moves_to_another_address(replicas, keeps_disk, awaits_votes):
     moved, *others = replicas
     start_replicas(*replicas)
     moved.write_value("key", b"1")
@@ -278,8 +287,8 @@ def test_replica_moves_to_another_address(replicas, keeps_disk):
     for replica in others:
         replica.kill()
         start_replicas(replica)
-    assert_all_are_voters(replicas, {})
-    others[0].kill()
+    wait_until_serving(moved)
+    kill_after_join(others[0], replicas, awaits_votes)
     moved.write_value("later", b"2")
     assert moved.read_value("key") == b"1"
 

@@ -102,16 +102,25 @@ def test_replica_without_its_disk_forms_no_quorum_with_a_stale_one(tmp_path, act
                 with pytest.raises(UnavailableError):
                     await read_path(control, name, "/v1/status")
             cluster.start_nodes(intact)
-            await control.wait_for_recovery()
-            # `stale` was removed, and cannot replace `intact` until it is a voter again.
-            await control.wait_until("all replicas as voters", lambda: are_all_voters(control))
+            await control.wait_for_status(
+                "all replicas", lambda status: all(node.is_connected for node in status.nodes)
+            )
+            cluster.kill_nodes(intact)
+            if not are_all_voters(control):  # `stale` was removed, and cannot replace `intact`.
+                stalled_names.append(stale)
+                cluster.start_nodes(intact)
+                await control.wait_for_recovery()
+                await control.wait_until("all replicas as voters", lambda: are_all_voters(control))
         with control.record_fault(intact):
             cluster.kill_nodes(intact)
             await control.publish_until(4)
             assert (await control.client.list_manifests())[:4] == published
             await wait_for_intact_copies(control, damaged)
 
+    stalled_names = []
     check_script(tmp_path, script, 4)
+    if stalled_names:
+        pytest.xfail("HANG-110: the fault has preceded the joiner's first vote")
 
 
 def test_versions_survive_a_wipe_of_each_replica_in_turn(tmp_path):

@@ -12,9 +12,11 @@ from tests.deterministic.supervised.liveness import (
 )
 
 SCENARIOS = {
-    "leader_fails_in_two_steps": Scenario(3, ((2, 0),), ((1, 0),)),
+    "leader_fails_in_two_steps": Scenario(3, ((1, 0),), ((2, 0),), 2 * SHORT_GAP_SECONDS),
+    "leader_fails_in_two_distant_steps": Scenario(3, ((2, 0),), ((1, 0),)),
     "leader_restarts_with_a_link_down": Scenario(3, list_links((0, 2)), restarted=(0,)),
-    "middle_replica_restarts": Scenario(
+    "middle_replica_restarts": Scenario(3, list_links((1, 2)), restarted=(0,)),
+    "distant_middle_replica_restarts_first": Scenario(
         3, list_links((1, 2)), restarted=(0,), restarts_first=True, distant=0
     ),
     "both_ends_restart": Scenario(3, (), list_links((1, 2)), SHORT_GAP_SECONDS, (1, 2)),
@@ -41,6 +43,6 @@ def test_connected_majority_publishes(name):
     run_scenario(SCENARIOS[name])
 
 
-@pytest.mark.parametrize(("replica_count", "index"), [(3, 0), (3, 1), (3, 2), (5, 0)])
+@pytest.mark.parametrize(("replica_count", "index"), [(3, 0), (3, 1), (3, 2), (3, 3), (5, 0)])
 def test_connected_majority_publishes_in_a_sampled_scenario(replica_count, index):
     run_scenario(list_scenarios(replica_count)[index])
