@@ -18,3 +18,7 @@ and operators move as one directory.
 
 **Tests.** `test_cold_start_replaces_a_corrupt_directory_of_etcd`, `test_start_tolerates_a_corrupt_data_directory`, and the expected failure
 `test_single_replica_survives_a_corrupt_ledger_directory`.
+
+**A second look.** Hard links to every entry in a sibling directory would survive that block without changing what operators move. They were not built. They need one more fsync in each commit, or else the replica could restart
+from an incomplete set and lose a version silently, which is worse than the wait. And a single replica would still stop at a corrupt block of `data` or `data/blobs`, whose files have one name each.
+Its log now names the remedies, and [`restore` works](bug-hang-144-recovery-beside-corrupt-directory.md) on such a disk.

@@ -10,5 +10,5 @@
 
 ## Other parts of PROM-107
 
-`load_model("production")` raised a `TypeError`, and now names the remedy (`tests/integration/test_tags.py`). Most other misleading messages and steps of the manual remain open;
-`test_invalid_prefix_is_explained_without_a_regular_expression` is an expected failure for one of them.
+`load_model("production")` raised a `TypeError`, and now names the remedy (`tests/integration/test_tags.py`). Most other misleading messages and steps of the manual remain open.
+`archive.json` now states the rule of each field in words (`test_invalid_prefix_is_explained_without_a_regular_expression`).
