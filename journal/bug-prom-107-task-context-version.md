@@ -8,7 +8,4 @@
 - **Test:** `tests/integration/test_job_evaluation.py`: `test_sum_has_the_state_and_the_newest_version_of_its_job`.
 - **Cost:** `TaskRequest.version` is a new field.
 
-## Other parts of PROM-107
-
-`load_model("production")` raised a `TypeError`, and now names the remedy (`tests/integration/test_tags.py`). Most other misleading messages and steps of the manual remain open.
-`archive.json` now states the rule of each field in words (`test_invalid_prefix_is_explained_without_a_regular_expression`).
+The other parts of PROM-107 are in [bug-prom-107-manual-and-messages.md](bug-prom-107-manual-and-messages.md).

@@ -153,6 +153,16 @@ def test_sites_without_their_own_counts_get_no_new_budget_and_no_exact_task():
         assert "refusing an exact sum" in world.wait_for_record(world.submit_task()).failure
 
 
+def test_refusal_of_an_exact_sum_does_not_advise_a_regrouping():
+    with open_running_world() as world:
+        run_private_task(world)
+        world.declining_sites = {0}
+
+        failure = world.wait_for_record(world.submit_task()).failure
+
+    assert "may refuse too" in failure and "regroup" not in failure
+
+
 def test_report_and_next_leader_have_an_own_count_that_the_ledger_lacked():
     with open_running_world() as world:
         path = world.sites[0].directory.data_directory / "privacy-budget.bin"

@@ -86,6 +86,9 @@ def store_blob(buckets, load_copy=load_data):
             [FIRST, SECOND | {"secret_access_key": f"{SECRET}\n"}], "secret_access", id="newline"
         ),
         pytest.param([FIRST, SECOND | {SECRET: ""}], "unknown field", id="secret_as_key"),
+        pytest.param(
+            [FIRST, SECOND | {"buckets": ""}], r"destinations\[1\] .* bucket, ", id="misspelled_key"
+        ),
         pytest.param([FIRST, SECOND | {"prefix": "a/../b"}], "prefix", id="relative_prefix"),
         pytest.param([FIRST, SECOND | {"proxy": SECRET}], "proxy", id="invalid_proxy"),
     ],

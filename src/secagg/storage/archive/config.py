@@ -110,7 +110,9 @@ def read_archive_config(path: Path, *, is_read_only: bool = False) -> ArchiveCon
 def _describe_error(error: Exception) -> str:
     message = str(error)
     if "unknown field" in message:  # A credential without its key would be reported as its name.
-        return "an object has an unknown field"
+        match = re.search(r"` - at `\$\.(destinations\[\d+\])`\Z", message)
+        keys = ", ".join((DestinationConfig if match else ArchiveConfig).__struct_fields__)
+        return f"{match[1] if match else 'the file'} has an unknown field, expected only {keys}"
     if match := re.search(r"matching regex .* - at `\$\.(.*\.(\w+))`\Z", message):
         return f"{match[1]} must be {_RULES_BY_FIELD[match[2]]}"
     return message
