@@ -97,14 +97,17 @@ def test_lost_region_costs_one_attempt_if_too_few_sampled_sites_remain(seed):
     assert reasons == [None, AbortReason.TOO_FEW_SURVIVORS, None]
 
 
-def test_first_attempt_leaves_time_to_publish_between_distant_replicas():
-    """One trainer hangs, so the leader waits for nearly the whole upload window."""
-    with open_world(0, Layout(round_seconds=30)) as world:
+@pytest.mark.parametrize("base_version", [0, 1])
+def test_hung_trainer_leaves_time_to_publish_between_distant_replicas(base_version):
+    """The leader waits for nearly the whole upload window. The later phases take 12 s."""
+    round_seconds = 60
+    with open_world(0, Layout(round_seconds=round_seconds)) as world:
         for node in world.nodes:
             node.latency = 0.04
+        world.wait_for_version(base_version, round_seconds)
         world.checker.faulty_sites = {0}
         world.workload.bugs_by_site[0] = faults.hang
 
-        world.wait_for_version(1, 2 * world.layout.round_seconds)
+        world.wait_for_version(base_version + 1, 2 * round_seconds)
 
-    assert len(world.checker.attempts) == 1
+    assert len(world.checker.attempts) == base_version + 1

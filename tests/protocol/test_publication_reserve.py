@@ -37,6 +37,13 @@ def test_first_reserve_grows_with_the_sample():
     assert get_extra_reserve_seconds(state, 12_000) >= 30
 
 
+def test_first_reserve_grows_with_the_distance_until_a_publication_is_measured():
+    state = replace(MemoryCoordinator(Membership(5, 3)).state, attempt=None)
+
+    assert get_extra_reserve_seconds(state, 6000, 0.2) >= get_extra_reserve_seconds(state, 6000) + 9
+    assert get_extra_reserve_seconds(replace(state, publication_seconds=(3,)), 6000, 0.2) == 0
+
+
 @pytest.mark.parametrize("forces_early_plan", [False, True], ids=["measured", "early"])
 def test_hung_trainer_is_awaited_only_while_slow_small_sums_still_fit(forces_early_plan):
     cluster = MemoryCluster(Membership(5, 3))

@@ -398,7 +398,7 @@ class Driver:
     async def _run_planner(self) -> Proposal | UnmaskJob | None:
         peers = self._services.peers
         self.leader.scheduler.round_trip_seconds = max(
-            (peers.distances.get_round_trip_seconds(node.name) for node in peers.config.replicas),
+            (peers.distances.get_round_trip_seconds(node.name) for node in peers.connected_nodes),
             default=0.0,
         )
         if self._may_compute_long():

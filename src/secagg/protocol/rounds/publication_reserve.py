@@ -16,6 +16,7 @@ from secagg.protocol.rounds.state import (
     Phase,
     Run,
 )
+from secagg.protocol.settings import Settings
 
 _MEASUREMENT_COUNT = 3
 """Their median ignores one publication that a failover has delayed."""
@@ -25,9 +26,12 @@ _MAX_RESERVE_FRACTION = 1 / 3
 _SECONDS_PER_SITE, _UNMASKING_RATE = 1 / 500, 12e9
 """The rate is in bytes of the model a second. They give 5 s for the main job, and 16 s for 6,000
 sites with 2M parameters, which have taken 2 s and 7 to 23 s on one machine."""
-_ROUND_TRIP_COUNT, _DISTANT_BYTES_PER_SECOND = 30, 15e6
+_ROUND_TRIP_COUNT, _DISTANT_BYTES_PER_SECOND = 20, 15e6
 """What distant replicas add: the commits and the committee's phases, and the transfers of the last
-checkpoint and the delta. At 80 ms the main job gets 13 s, and has taken 9 to 20 s."""
+checkpoint and the delta. At 80 ms the main job gets 12 s, and has taken 9 to 20 s."""
+_REPORT_RESERVE_ROUND_TRIPS = 90
+"""After the last report, the small sums, the shortest uploads and the publication take about 75."""
+_MAX_REPORT_RESERVE_FRACTION = 1 / 2
 _SMALL_SUM_PHASES = (*SUM_CONFIRM_PHASES.values(), *SUM_REVEAL_PHASES.values())
 _FAILOVER_SLOWDOWN = 2.0
 """Of the phases after the last report, while the remaining replicas carry the whole load."""
@@ -55,6 +59,14 @@ def _predict_publication_seconds(
     return seconds
 
 
+def get_report_reserve_seconds(settings: Settings, round_trip_seconds: float) -> float:
+    """Return how long before the deadline the distance between replicas requires all reports."""
+    return min(
+        _REPORT_RESERVE_ROUND_TRIPS * round_trip_seconds,
+        _MAX_REPORT_RESERVE_FRACTION * settings.round_seconds,
+    )
+
+
 def get_latest_report_time(state: ClusterState, attempt: Attempt, sample_size: int) -> float:
     """Return until when a report leaves time for the small sums and the publication.
 
@@ -63,10 +75,11 @@ def get_latest_report_time(state: ClusterState, attempt: Attempt, sample_size: i
     phase_seconds = state.last_attempt.phase_seconds if state.last_attempt else {}
     seconds = sum(phase_seconds.get(phase, 0.0) for phase in _SMALL_SUM_PHASES)
     seconds += _predict_publication_seconds(state, sample_size)
-    return max(
+    latest_time = max(
         attempt.deadline - _FAILOVER_SLOWDOWN * seconds,
         attempt.upload_deadline - attempt.settings.liveness_timeout_seconds,
     )
+    return min(latest_time, attempt.deadline - attempt.report_reserve_seconds)
 
 
 def get_latest_freeze_time(state: ClusterState, attempt: Attempt, sample_size: int) -> float:
@@ -89,8 +102,9 @@ def get_extra_reserve_seconds(
     if state.attempt is not None:
         return state.attempt.extra_reserve_seconds
     settings = state.settings
+    publication_seconds = _predict_publication_seconds(state, sample_size, round_trip_seconds)
     reserve_seconds = min(
-        _RESERVE_FACTOR * _predict_publication_seconds(state, sample_size, round_trip_seconds),
+        _RESERVE_FACTOR * publication_seconds,
         _MAX_RESERVE_FRACTION * settings.round_seconds,
     )
     return max(0.0, reserve_seconds - (settings.round_seconds - settings.upload_window_seconds))

@@ -72,6 +72,7 @@ def build_requests(
         if attempt.may_plan_early:  # A trainer then delays no other site's upload.
             small_sum_seconds = attempt.settings.liveness_timeout_seconds
             report_deadline = max(report_deadline, attempt.upload_deadline - small_sum_seconds)
+        report_deadline = min(report_deadline, attempt.deadline - attempt.report_reserve_seconds)
         request = KeysRequest(
             run.descriptor,
             attempt.signed_policy,

@@ -220,6 +220,8 @@ class Attempt(Document, frozen=True, kw_only=True):
     extra_reserve_seconds: float = 0.0
     """The time that is taken from the upload window because recent publications were slow; see
     `publication_reserve`."""
+    report_reserve_seconds: float = 0.0
+    """Between distant replicas: no report is awaited within this time before `deadline`."""
 
     @property
     def upload_deadline(self) -> float:

@@ -22,7 +22,11 @@ from secagg.protocol.privacy.scale import PrivateScale
 from secagg.protocol.privacy.spending import SpendingRecord, get_upload_rho
 from secagg.protocol.rounds.floor_margin import update_floor_margin
 from secagg.protocol.rounds.known_sums import KnownSums
-from secagg.protocol.rounds.publication_reserve import get_extra_reserve_seconds, record_publication
+from secagg.protocol.rounds.publication_reserve import (
+    get_extra_reserve_seconds,
+    get_report_reserve_seconds,
+    record_publication,
+)
 from secagg.protocol.rounds.retries import derive_retry_state
 from secagg.protocol.rounds.retry_rule import RetryRule
 from secagg.protocol.rounds.state import (
@@ -150,6 +154,7 @@ def open_attempt(
         signed_incarnation=state.signed_incarnation,
         run=Run(descriptor=encode(descriptor), phase_start_times={Phase.KEYS: now}),
         extra_reserve_seconds=get_extra_reserve_seconds(state, len(sample), round_trip_seconds),
+        report_reserve_seconds=get_report_reserve_seconds(state.settings, round_trip_seconds),
     )
     slot_at, period = state.slot_at, state.settings.round_seconds
     if slot_at is None or state.settings.back_to_back:
