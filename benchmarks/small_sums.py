@@ -106,6 +106,9 @@ def print_case(sample_size: int, tensor_count: int) -> None:
     steps: dict[str, Callable[[], object]] = {
         "measure": lambda: TrainedUpdate(base, result),
         "report": lambda: reports.create_report_bundle(context, 0, *create_reports(), secrets),
+        "check": lambda: reports.verify_own_shares(
+            context, 0, pair[0], pair[1], secrets, bundles[0]
+        ),
         "table": lambda: reports.encode_report_table(layout, bundles),
         "add": lambda: [add_shares(kind, 0, positions) for kind in SumKind],
         "restore": lambda: [

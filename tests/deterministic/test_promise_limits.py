@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from secagg.protocol.operations import AbortReason, Exclusion
-from secagg.protocol.vector import quantization
+from secagg.protocol.vector import masking, quantization
 from tests.deterministic.checker import parse_indexes
 from tests.deterministic.environment import get_process_loop
 from tests.deterministic.test_retries import LAYOUT
@@ -33,7 +33,7 @@ def open_world_at_version_1(layout=LAYOUT):
     [0, pytest.param(7, marks=mark_known_failure("PROM-25: the retry check ends the search"))],
 )
 def test_retries_omit_and_name_a_site_that_masks_incorrectly(monkeypatch, index):
-    """Nothing identifies the site, so each retry omits the next three of the eight."""
+    """Its own check misses the fault, so each retry omits the next three of the eight."""
     add_masks, records = quantization.add_masks, []
 
     def add_corrupt_masks(words, *arguments, **options):
@@ -44,6 +44,7 @@ def test_retries_omit_and_name_a_site_that_masks_incorrectly(monkeypatch, index)
     with open_world_at_version_1() as world:
         world.checker._check_outcome = lambda _, record: records.append(record)
         monkeypatch.setattr(quantization, "add_masks", add_corrupt_masks)
+        monkeypatch.setattr(quantization, "verify_masks", lambda *_: None)
         assert world.run_for(1000, lambda: len(records) == 5 or world.checker.head_version == 2)
 
     assert all(record.ended_at - record.opened_at < LAYOUT.round_seconds for record in records)
@@ -51,6 +52,40 @@ def test_retries_omit_and_name_a_site_that_masks_incorrectly(monkeypatch, index)
     if records[-1].version is None:
         pytest.fail(f"no attempt omits site {index}")
     assert index in parse_indexes(records[-1].exclusions[Exclusion.FAULT_ISOLATION])
+
+
+@pytest.mark.parametrize(
+    ("index", "module", "function_name"),
+    [
+        (0, quantization, "add_masks"),
+        (7, quantization, "add_masks"),
+        (7, quantization, "compute_checksum"),
+        (7, masking, "pack_words"),
+    ],
+)
+def test_site_with_a_faulty_kernel_names_itself(monkeypatch, index, module, function_name):
+    """The second abort is the retry check's, because the site leaves an opened set."""
+    function, records = getattr(module, function_name), []
+
+    def compute_incorrectly(values, *arguments):
+        result = function(values, *arguments)
+        if get_process_loop().machine is not world.sites[index]:
+            return result
+        if result is None:
+            values[0] ^= 1 << 10
+            return None
+        return result + 1 if isinstance(result, int) else bytes([result[0] ^ 4]) + result[1:]
+
+    with open_world_at_version_1() as world:
+        world.checker._check_outcome = lambda _, record: records.append(record)
+        monkeypatch.setattr(module, function_name, compute_incorrectly)
+        assert world.run_for(1000, lambda: len(records) == 5)
+
+    reasons = [record.abort_reason for record in records]
+    assert reasons == [AbortReason.CHECKSUM_MISMATCH, AbortReason.RETRY_RULE, None, None, None]
+    for record in records[1:]:
+        assert list(parse_indexes(record.exclusions[Exclusion.SELF_CHECK_FAILED])) == [index]
+    assert records[-1].survivor_count == 7
 
 
 @mark_known_failure("PROM-25: P3 covers one run, not a round")

@@ -30,6 +30,7 @@ from secagg.protocol.rounds.leader import Leader
 from secagg.protocol.rounds.requests import accept_answer, build_requests
 from secagg.protocol.rounds.state import Checkpoint, Phase, ShareTableRef
 from secagg.protocol.rounds.view import StateView
+from secagg.protocol.self_check import SelfCheckError
 from secagg.protocol.settings import Settings
 from secagg.protocol.sharing.keys import join_seeds
 from secagg.protocol.sharing.recovery import (
@@ -95,6 +96,8 @@ class MemorySite:
             return self._dispatch_request(request)
         except OutlierError as error:
             return Withdrawal(request.run, WithdrawalReason.OUTLIER, error.size)
+        except SelfCheckError:
+            return Withdrawal(request.run, WithdrawalReason.SELF_CHECK_FAILED)
         except UndecryptableShareError as error:
             return SumRefusal(request.run, error.kind, error.senders)
 

@@ -3,6 +3,7 @@
 A round has 600 s. Without measured links, the report deadline is at 555 s.
 """
 
+import itertools
 import random
 
 import numpy as np
@@ -68,8 +69,10 @@ def get_duration(record):
     return record.ended_at - record.opened_at
 
 
-def corrupt_report_shares(monkeypatch, sender, *, is_decryptable):
-    """The site's bundle keeps a correct digest."""
+def corrupt_report_shares(monkeypatch, sender, *, is_decryptable, is_self_checked=False):
+    """The site's bundle keeps a correct digest. By default its own check misses the fault."""
+    if not is_self_checked:
+        monkeypatch.setattr("secagg.protocol.participant.verify_own_shares", lambda *_: None)
 
     class BadCipher(reports.ShareCipher):
         def __init__(self, secret, run, kind, position, recipient):
@@ -286,6 +289,35 @@ class TestOneFaultySite:
 
         [record] = cluster.run_round()
         assert (record.version, get_duration(record)) == (1, 0)
+
+    @pytest.mark.parametrize("sizes", [(4, 3), (8, 6), (40, 27)])
+    @pytest.mark.parametrize("is_decryptable", [False, True])
+    def test_site_that_finds_its_shares_corrupt_costs_no_attempt(
+        self, monkeypatch, sizes, is_decryptable
+    ):
+        corrupt_report_shares(monkeypatch, 1, is_decryptable=is_decryptable, is_self_checked=True)
+        cluster = create_cluster(*sizes)
+
+        for _ in range(2):
+            [record] = cluster.run_round()
+
+            assert get_exclusions(record) == {1: Exclusion.SELF_CHECK_FAILED}
+            assert get_duration(record) == 0
+
+    @pytest.mark.parametrize("member_index", range(8))
+    def test_site_finds_one_incorrect_share(self, monkeypatch, member_index):
+        split_elements, call_indexes = reports.split_elements, itertools.count()
+
+        def split_incorrectly(*arguments):
+            shares = split_elements(*arguments)
+            shares[member_index, -1] ^= next(call_indexes) == 1  # The first bound report.
+            return shares
+
+        monkeypatch.setattr(reports, "split_elements", split_incorrectly)
+
+        [record] = create_cluster(8, 6).run_round()
+
+        assert list(get_exclusions(record).values()) == [Exclusion.SELF_CHECK_FAILED]
 
     @pytest.mark.xfail(strict=True, reason="PROM-95: the reported set is final before decryption")
     def test_sender_of_undecryptable_shares_costs_no_attempt(self, monkeypatch):

@@ -218,6 +218,23 @@ def test_site_beyond_only_the_previous_limits_uploads_after_the_size_sum():
     assert (record.has_early_plan, record.survivor_count) == (True, 6)
 
 
+@pytest.mark.xfail(strict=True, reason="PROM-90: a site answers one list of limits in an attempt")
+def test_outlier_beside_a_site_beyond_only_the_previous_limits_costs_no_attempt():
+    cluster, norms = create_cluster(8, 6), [3] * 8
+
+    def train(index, version, base_values):
+        model = {"weight": base_values - np.float32(norms[index] / len(base_values) ** 0.5)}
+        return TrainResult(model, 10**4 if index else 1)
+
+    cluster.train = train
+    for _ in range(12):
+        cluster.run_round()
+    norms = [11_000, *[20] * 6, 1e9]
+    cluster.training_seconds, cluster.forces_early_plan = {LONG_TRAINER: 500}, True
+
+    assert list_reasons(cluster.run_round()) == [None]
+
+
 def test_no_site_withdraws_from_a_common_jump():
     cluster, answers = create_early_cluster(), []
     cluster.train = scale_changes(dict.fromkeys(range(6), 1e5))

@@ -75,3 +75,37 @@ def test_site_that_returns_zeros_does_not_widen_a_signed_tensor():
 
     assert run.bounds.partly_nonnegative_flags == (True,)
     assert anticipate_signs(run.bounds, run.base).nonnegative_flags == (False,)
+
+
+@pytest.mark.parametrize(
+    "first_version",
+    [
+        0,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, reason="WRONG-67: the plan precedes the signs")
+        ),
+    ],
+)
+def test_negative_dropout_leaves_the_relative_accuracy_under_an_early_plan(
+    monkeypatch, first_version
+):
+    """Before `first_version`, all sites return a negative value. No wider margin fits."""
+    monkeypatch.setattr("secagg.protocol.rounds.plans.MARGIN_EXTENSIONS", ())
+
+    def train(index, version, base_values):
+        values = create_values(LARGE_VALUE_COUNT, version)
+        if index == 0 or version < first_version:
+            values[0] = -1
+        return TrainResult({"weight": values}, 100)
+
+    with seed_urandom(0):
+        cluster = create_cluster_with_negative_dropout(LARGE_VALUE_COUNT)
+        cluster.train = train
+        cluster.run_round()
+        cluster.training_seconds, cluster.forces_early_plan = {0: 500}, True
+        cluster.vanishes_at = {0: Phase.SIZE_CONFIRM}
+        [record] = cluster.run_round()
+
+    assert (record.has_early_plan, record.survivor_count) == (True, 5)
+    expected_values = create_values(LARGE_VALUE_COUNT, 1)
+    np.testing.assert_allclose(cluster.view.base_model.get_values(0), expected_values, 0.01)

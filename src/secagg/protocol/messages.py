@@ -70,6 +70,7 @@ class WithdrawalReason(StrEnum):
     CLOSED = "closed"
     PRIVACY_BUDGET = "privacy_budget"
     WRONG_TRAINER_VERSION = "wrong_trainer_version"
+    SELF_CHECK_FAILED = "self_check_failed"
     NO_TRAINER = "no_trainer"
 
 
@@ -219,6 +220,8 @@ class UploadRequest(Message, frozen=True):
     participants: bytes
     encoding: bytes
     group_key_offset: bytes = b""
+    requires_self_check: bool = False
+    """Whether a sum of this round has failed its checksum; see `self_check`."""
 
 
 class ConfirmRequest(Message, frozen=True):

@@ -76,6 +76,9 @@ class Exclusion(StrEnum):
     """Likewise, although it does not state the policy's `trainer_version`."""
     NO_TRAINER = "no_trainer"
     """Likewise, although it runs only tasks or an evaluator for this job. This is no failure."""
+    SELF_CHECK_FAILED = "self_check_failed"
+    """The site found its own shares or upload corrupt, in this attempt or an earlier one of the
+    round."""
     BAD_SHARES = "bad_shares"
     """Members could not use the site's shares, in this attempt or an earlier one of the round."""
     MISSED_FLOOR = "missed_floor"

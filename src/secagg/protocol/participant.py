@@ -36,7 +36,7 @@ from secagg.protocol.sharing.keys import (
     derive_self_seed,
     join_seeds,
 )
-from secagg.protocol.sharing.reports import create_report_bundle
+from secagg.protocol.sharing.reports import create_report_bundle, verify_own_shares
 from secagg.protocol.sharing.shamir import SECRET_BYTES
 from secagg.protocol.sharing.shares import (
     ShareKind,
@@ -216,7 +216,7 @@ class Participant(MaskingSite):
     def create_report(self, base_model: Model, update: Update) -> ReportAnswer:
         """Freeze `update`. The caller repeats the result, because new shares would reuse a nonce.
 
-        Raises OutlierError for a signed limit, and UnencodableUpdateError.
+        Raises OutlierError for a signed limit, UnencodableUpdateError, and SelfCheckError.
         """
         if self._report_request is None or self._reported is not None:
             raise ProtocolError("a run has one report, which follows the report request")
@@ -232,6 +232,10 @@ class Participant(MaskingSite):
         bundle = create_report_bundle(
             context, self.position, size_report, bound_report, self._member_secrets
         )
+        if not context.policy.is_private:
+            verify_own_shares(
+                context, self.position, size_report, bound_report, self._member_secrets, bundle
+            )
         return ReportAnswer(context.digest, bundle)
 
     def answer_limits(self, request: LimitsRequest) -> LimitsAnswer | None:
@@ -287,8 +291,11 @@ class Participant(MaskingSite):
             raise ProtocolError("bound set is not within the participant list")
         self._upload_request = request
 
-    def create_upload(self) -> MaskedUpload:
-        """Mask the reported update. No error depends on both the update and the plan."""
+    def create_upload(self, *, is_checked: bool = False) -> MaskedUpload:
+        """Mask the reported update. No error depends on both the update and the plan.
+
+        `is_checked` enables the checks of `self_check` even if the request does not.
+        """
         request, reported = self._upload_request, self._reported
         if request is None or reported is None or self._has_upload:
             raise ProtocolError("a run has one upload, which follows the upload request")
@@ -329,6 +336,7 @@ class Participant(MaskingSite):
             seeds=self._derive_mask_seeds(bound_set, secret),
             create_ending=create_ending,
             private_seed=os.urandom(SECRET_BYTES),
+            is_checked=is_checked or request.requires_self_check,
         )
 
     def _validate_limits(self, reported: _ReportedUpdate) -> None:

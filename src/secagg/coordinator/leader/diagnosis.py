@@ -85,6 +85,7 @@ REMEDY_BY_EXCLUSION = {
     "dp_max_epsilon",
     Exclusion.WRONG_TRAINER_VERSION: "deploy that trainer at these sites, and restart them with "
     "`--trainer-version`",
+    Exclusion.SELF_CHECK_FAILED: "check the memory and the software of these sites",
     Exclusion.BAD_SHARES: "check the memory and the software of these sites",
     Exclusion.MISSED_FLOOR: "read in the logs of these sites why their uploads did not arrive",
     Exclusion.FAULT_ISOLATION: "check the memory and the software of the sites whose absence "

@@ -12,13 +12,14 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from secagg.protocol.kernel import SEED_BYTES, add_masks, compute_checksum
+from secagg.protocol.kernel import SEED_BYTES, compute_checksum
 from secagg.protocol.privacy.gaussian import create_sampler
 from secagg.protocol.privacy.scale import PrivateScale
+from secagg.protocol.self_check import verify_checksum
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import Model, Segment
-from secagg.protocol.vector.quantization import Words, round_away_bits
+from secagg.protocol.vector.quantization import Words, mask_integers, round_away_bits
 from secagg.protocol.vector.signs import ALL_SIGNS, Signs
 from secagg.protocol.vector.update import Update, UpdateChangedError
 
@@ -64,8 +65,9 @@ class PrivateQuantizer:
         update: Update,
         seeds: MaskSeeds,
         private_seed: bytes,
+        is_checked: bool = False,
     ) -> None:
-        self._format, self._scale = upload_format, scale
+        self._format, self._scale, self._is_checked = upload_format, scale, is_checked
         self._model, self._update = base_model, update
         self._seeds, self._private_seed = seeds, private_seed
         self._sampler = create_sampler(scale.deviation)
@@ -106,10 +108,14 @@ class PrivateQuantizer:
             if segment in self._format.uploaded_segments:
                 integers, offset = self._create_noisy_integers(segment), segment.vector_offset
                 segment_words = words[segment.get_slice(start)]
-                np.copyto(segment_words, integers, casting="unsafe")
-                add_masks(segment_words, offset, self._seeds.added, self._seeds.subtracted)
+                mask_integers(
+                    segment_words, integers, offset, self._seeds, is_checked=self._is_checked
+                )
                 round_away_bits(segment_words, integers, self._scale.dropped_bits)
-                checksum += compute_checksum(integers, offset, self._format.checksum_seed)
+                segment_checksum = compute_checksum(integers, offset, self._format.checksum_seed)
+                if self._is_checked:
+                    verify_checksum(segment_checksum, integers, offset, self._format.checksum_seed)
+                checksum += segment_checksum
         return words, words[:0], checksum
 
     def finish_checksum(self, checksum: int) -> int:

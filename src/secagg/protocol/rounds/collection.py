@@ -28,6 +28,7 @@ _TRAINER_EXCLUSIONS = (
     Exclusion.OUTLIER,
     Exclusion.RESULT_CHANGED,
     Exclusion.RESULT_UNKNOWN,
+    Exclusion.SELF_CHECK_FAILED,
     Exclusion.FROZEN_PART_PENDING,
 )
 """Such a site cannot upload, but still serves on the committee."""

@@ -112,7 +112,11 @@ def _build_participant_requests(view: RunView, position: int) -> list[Request]:
     if may_upload:
         offset = view.get_group_key_offset(position)
         masking_sites = pack_flags(view.masking_sites)
-        requests.append(UploadRequest(run.digest, masking_sites, run.encoding, offset))
+        requests.append(
+            UploadRequest(
+                run.digest, masking_sites, run.encoding, offset, view.attempt.requires_self_check
+            )
+        )
     return requests
 
 

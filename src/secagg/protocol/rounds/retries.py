@@ -55,6 +55,8 @@ def derive_retry_state(
     if run.reporters.any():
         failed_sets = (pack_indexes(sorted(failures)), *retry.failed_sets)
         retry = replace(retry, failed_sets=failed_sets[:_MAX_FAILED_SET_COUNT])
+    faulty_sites = (key for key, cause in failures.items() if cause is Exclusion.SELF_CHECK_FAILED)
+    retry = _omit_sites(retry, faulty_sites, Exclusion.SELF_CHECK_FAILED)
     senders = [index for index, cause in failures.items() if cause is Exclusion.BAD_SHARES]
     if reason is AbortReason.MISSED_FLOOR:
         vanished = (sample[item] for item in list_positions(run.uploaders & ~run.committed))

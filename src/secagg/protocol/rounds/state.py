@@ -210,6 +210,8 @@ class Attempt(Document, frozen=True, kw_only=True):
     Afterward, a site is awaited only while its own link leaves it time."""
     may_plan_early: bool = False
     """Whether a reliable forecast existed at the opening."""
+    requires_self_check: bool = False
+    """As in `UploadRequest`."""
     awaited_sites: bytes = b""
     """If the attempt takes over deferred uploads: the packed roster indexes of their sites."""
     settings: Settings

@@ -147,6 +147,7 @@ def open_attempt(
         opened_at=now,
         report_deadline=report_deadline,
         may_plan_early=may_plan_early,
+        requires_self_check=state.retry.failed_sum_count > 0,
         awaited_sites=state.retry.deferred_sites if is_deferred else b"",
         settings=state.settings,
         signed_policy=state.signed_policy,

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from secagg.errors import ProtocolError
 from secagg.protocol.descriptor import SampleContext
 from secagg.protocol.parameters import Parameters
+from secagg.protocol.self_check import SelfCheckError
 from secagg.protocol.sharing.field import ELEMENT_BYTES, FIELD_PRIME, Elements
 from secagg.protocol.sharing.keys import SIGNED_KEYS_BYTES
 from secagg.protocol.sharing.packed import combine_elements, get_column_count, split_elements
@@ -121,6 +122,35 @@ def create_report_bundle(
                 parts.append(cipher.encrypt_share(share.tobytes()))
     ciphertexts = b"".join(parts)
     return ciphertexts + _compute_bundle_digest(run, sender, ciphertexts)
+
+
+def verify_own_shares(
+    context: SampleContext,
+    sender: int,
+    size_report: Elements,
+    bound_report: Elements,
+    shared_secrets: Mapping[int, bytes],
+    bundle: bytes,
+) -> None:
+    """Raise SelfCheckError unless the members can restore both reports from `bundle`.
+
+    Members decrypt only after the set of a sum is final, so one bad share costs the attempt.
+    """
+    run, parameters = context.digest, context.parameters
+    layout = ReportLayout(parameters, len(size_report), len(bound_report))
+    sections, threshold = _split_sections(layout, bundle, 1), parameters.threshold
+    for kind, report in ((SumKind.SIZE, size_report), (SumKind.BOUND, bound_report)):
+        shares = []
+        for member_index, recipient in enumerate(context.committee):
+            if (secret := shared_secrets.get(recipient)) is not None:
+                cipher = ShareCipher(secret, run, _SHARE_KINDS[kind], sender, recipient)
+                share = cipher.decrypt_share(sections[kind][member_index].tobytes())
+                shares.append((member_index, share or b""))
+        # The threshold is a majority of the committee, so these two sets cover every share.
+        for subset in (shares[:threshold], shares[-threshold:]):
+            restored = restore_report_sum(layout, run, kind, dict(subset))
+            if restored is None or not np.array_equal(restored, report):
+                raise SelfCheckError(f"shares of the {kind} report")
 
 
 def verify_report_bundle(layout: ReportLayout, run: bytes, sender: int, bundle: BytesLike) -> None:

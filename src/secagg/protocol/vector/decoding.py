@@ -70,7 +70,7 @@ class DecodingFailure:
 CHECKSUM_FAILURE = DecodingFailure(
     AbortReason.CHECKSUM_MISMATCH,
     "the unmasked sum failed its checksum, so a site or a node corrupted it; the round is retried. "
-    "If this repeats, compare the samples of the failed attempts to find the site",
+    "Sites then check their own uploads, and `secagg status` names one that fails the check",
 )
 
 

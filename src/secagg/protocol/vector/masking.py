@@ -11,6 +11,7 @@ from collections.abc import Callable
 
 from secagg.protocol.kernel import CHECKSUM_PRIME, pack_words
 from secagg.protocol.privacy.quantization import PrivateQuantizer
+from secagg.protocol.self_check import verify_packing
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.encoding import UploadFormat
 from secagg.protocol.vector.model import BLOCK_VALUES, Model
@@ -24,7 +25,7 @@ class MaskedUpload:
     """`private_seed` is random, and unlike the self-mask secret it is never shared.
 
     `create_ending` returns the masked trailer and the share bundle for the vector's checksum and
-    the indexes of the bit planes' counters.
+    the indexes of the bit planes' counters. With `is_checked`, a read may raise SelfCheckError.
     """
 
     def __init__(
@@ -37,11 +38,17 @@ class MaskedUpload:
         seeds: MaskSeeds,
         create_ending: Callable[[int, list[int]], bytes],
         private_seed: bytes,
+        is_checked: bool = False,
     ) -> None:
+        self._is_checked = is_checked
         self._quantizer = (
-            PrivateQuantizer(upload_format, scale, base_model, update, seeds, private_seed)
+            PrivateQuantizer(
+                upload_format, scale, base_model, update, seeds, private_seed, is_checked
+            )
             if (scale := upload_format.private_scale)
-            else Quantizer(upload_format, position, base_model, update, seeds, private_seed)
+            else Quantizer(
+                upload_format, position, base_model, update, seeds, private_seed, is_checked
+            )
         )
         self.size = upload_format.get_upload_size(position)
         self._lock = threading.Lock()
@@ -126,4 +133,6 @@ class MaskedUpload:
             if item.shift:
                 values >>= item.shift
             pieces.append(pack_words(values, item.width))
+            if self._is_checked:
+                verify_packing(pieces[-1], values, item.width)
         return pieces[0] if len(pieces) == 1 else b"".join(pieces)

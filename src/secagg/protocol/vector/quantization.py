@@ -9,6 +9,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from secagg.protocol.kernel import SEED_BYTES, add_masks, compute_checksum, round_values
+from secagg.protocol.self_check import verify_checksum, verify_masks
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.encoding import WORD_BITS, UploadFormat
 from secagg.protocol.vector.model import Model, Segment, split_range
@@ -36,12 +37,13 @@ class Quantizer:
         update: Update,
         seeds: MaskSeeds,
         private_seed: bytes,
+        is_checked: bool = False,
     ) -> None:
         def derive_bytes(purpose: str, size: int) -> bytes:
             return blake3(private_seed, derive_key_context=f"secagg v1 {purpose}").digest(size)
 
         self._format, self._model, self._update = upload_format, base_model, update
-        self._position, self._seeds = position, seeds
+        self._position, self._seeds, self._is_checked = position, seeds, is_checked
         self._offset_seed = derive_bytes("offsets", SEED_BYTES)
         self._high_noise_seed = derive_bytes("high word noise", SEED_BYTES)
         self._checksum_noise = int.from_bytes(derive_bytes("checksum", 32), "little")
@@ -99,6 +101,8 @@ class Quantizer:
                 round_away_bits(words[part], integers[part], dropped_bits)
             high_words += self._mask_high_words(segment, integers[part])
         checksum = compute_checksum(integers, start, upload_format.checksum_seed)
+        if self._is_checked:
+            verify_checksum(checksum, integers, start, upload_format.checksum_seed)
         return words, np.concatenate([words[:0], *high_words]), checksum
 
     def finish_checksum(self, checksum: int) -> int:
@@ -135,8 +139,7 @@ class Quantizer:
         offset_words = np.zeros((len(values) + 1) // 2, dtype=np.uint32)
         add_masks(offset_words, start // 2, self._offset_seed, b"")
         integers = round_values(values, offset_words.view(np.int16)[: len(values)])
-        np.copyto(words, integers, casting="unsafe")
-        add_masks(words, start, self._seeds.added, self._seeds.subtracted)
+        mask_integers(words, integers, start, self._seeds, is_checked=self._is_checked)
         return integers
 
     def _mask_high_words(self, segment: Segment, integers: NDArray[np.int64]) -> list[Words]:
@@ -150,10 +153,19 @@ class Quantizer:
             words = np.zeros(segment.size, dtype=np.uint32)
             add_masks(words, offset, self._high_noise_seed, b"")
             integers = (integers + (words.view(np.int32) >> WORD_BITS - shift - 2)) >> shift
-            np.copyto(words, integers, casting="unsafe")
-            add_masks(words, offset, self._seeds.added, self._seeds.subtracted)
+            mask_integers(words, integers, offset, self._seeds, is_checked=self._is_checked)
             high_words.append(words)
         return high_words
+
+
+def mask_integers(
+    words: Words, integers: NDArray[np.int64], offset: int, seeds: MaskSeeds, *, is_checked: bool
+) -> None:
+    """Write the low 32 bits of `integers` plus the masks at `offset` to `words`."""
+    np.copyto(words, integers, casting="unsafe")
+    add_masks(words, offset, seeds.added, seeds.subtracted)
+    if is_checked:
+        verify_masks(words, integers, offset, seeds)
 
 
 def round_away_bits(words: Words, integers: NDArray[np.int64], bit_count: int) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
 from msgspec.structs import replace
@@ -23,6 +23,7 @@ from secagg.protocol.messages import (
 )
 from secagg.protocol.participant import Participant
 from secagg.protocol.rounds.known_sums import BaseId
+from secagg.protocol.self_check import SelfCheckError
 from secagg.protocol.vector.outliers import OutlierError
 from secagg.protocol.vector.update import UnencodableUpdateError
 from secagg.protocol.wire import compute_digest
@@ -55,6 +56,8 @@ class SiteServices:
     link: Link
     observer: SiteObserver
     executor: Executor | None
+    self_check_failure: asyncio.Event = field(default_factory=asyncio.Event)
+    """Once it is set, the site checks every upload, so that it corrupts no further sum."""
 
 
 class Contribution:
@@ -144,6 +147,10 @@ class Contribution:
         except BudgetSpentError as error:
             logger.warning("site %s stays out of the sum: %s", site_id, error)
             withdrawal = Withdrawal(self._run, WithdrawalReason.PRIVACY_BUDGET)
+        except SelfCheckError as error:
+            logger.error("site %s stays out of the sum: %s", site_id, error)
+            self._site.self_check_failure.set()
+            withdrawal = Withdrawal(self._run, WithdrawalReason.SELF_CHECK_FAILED)
         except UnencodableUpdateError as error:
             logger.error("site %s stays out of the sum: %s", site_id, error)
             self._site.updates.reject_update()
@@ -245,8 +252,9 @@ class Contribution:
         if policy.is_private:
             await asyncio.to_thread(site.privacy_budget.charge_upload, policy)
             site.connection.changed.notify()
+        is_checked = site.self_check_failure.is_set()
         upload = await asyncio.get_running_loop().run_in_executor(
-            site.executor, self._participant.create_upload
+            site.executor, lambda: self._participant.create_upload(is_checked=is_checked)
         )
         await site.audit_log.record_event(
             "upload",
