@@ -18,3 +18,8 @@
 | A failed checksum names no site | A site that flips a bit while masking aborts three attempts in a row, and no record names it. | Only the sum can be checked. Naming the site needs a proof in each upload, which changes the wire format, or a search over many more sums on one base, each of which the retry rule restricts. |
 | P3 covers a run | A site is late for an aborted attempt and survives the retry, so both kinds of its shares are revealed in one round. | The shares are of independent keys, and unmask no upload. Barring that site until the round ends would stop training once fewer than `min_survivors` sites remain. |
 | `error_bound` exceeds the floor | At 600 sites the error is within 1e-5 M, and the bound is not. | The bound covers all sites rounding the same way. A smaller one would be false for that case; meeting the floor with it costs over two bits a value, or the headroom for a jump. |
+
+## A site that keeps corrupting its vector
+
+After a failed checksum, sites check their own uploads; see [self-checks.md](self-checks.md). `test_site_with_a_faulty_kernel_names_itself` shows it.
+The first row above remains for a fault that this check misses, so its test switches the check off.

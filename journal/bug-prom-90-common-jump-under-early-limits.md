@@ -10,3 +10,13 @@
 - **Cost:** One optional field in `LimitsRequest`.
 - **Tests:** `test_no_site_withdraws_from_a_common_jump`, `test_site_beyond_only_the_previous_limits_uploads_after_the_size_sum`, `test_provisional_limits_withhold_the_upload_until_they_are_final`,
   `test_result_beyond_provisional_limits_is_kept_and_not_called_an_outlier`.
+
+## What remains
+
+An outlier beside a site between the two rounds' limits costs the attempt. There are then three classes of sites, and one list of limits makes two.
+
+- **The limit rose.** Both sites withhold their uploads, and the anonymous histogram does not say which is which. Waiving the limits counts the outlier, and repeating them leaves out a healthy site.
+  Any message that separates them gives the coordinator a second comparison of a named site's size.
+- **The limit fell.** The site in between has uploaded, and its node has added that upload to a partial sum, from which nothing can be removed.
+
+So the choice is between the abort, a wrong survivor set, and more disclosure. `test_outlier_beside_a_site_beyond_only_the_previous_limits_costs_no_attempt` is the expected failure.

@@ -15,3 +15,8 @@ Before, the site's shares arrived 0.2 s ahead of that limit. `_has_timed_out` ig
 **Fix:** A connected site that is failing over now gets the extension in the phases `keys`, `shares` and `limits` too. A disconnected one does not, because a new leader takes every dead site for one that is failing over.
 The report phase can then start after the upload deadline, where it used to abort at once, so a late one gets a quarter of the remaining time.
 `test_silent_link_of_a_missing_site_extends_a_setup_phase` therefore expects 4.0 s instead of 2.88 s.
+
+## Corrupt report shares
+
+A site now restores its reports from its own bundle, and withdraws if that fails; see [self-checks.md](self-checks.md). `test_site_that_finds_its_shares_corrupt_costs_no_attempt` shows it.
+A fault that its check repeats, such as a wrong shared secret, still costs an attempt. The tests of that abort, and the expected failure above, switch the check off.

@@ -18,4 +18,12 @@
   decides both alike, and the first must be counted. The same holds for an integer tensor that counts a category which only that site has, and for a constant buffer of any name.
   Only outside knowledge separates them, such as a signed `max_update_norm`.
 - **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.
-- **Still open:** `test_large_buffer_does_not_hide_an_outlier_in_a_statistic` is the expected failure.
+
+## A statistic that the other sites update too
+
+- **Found by:** A review of the removed IDs (K9), and an independent test on real processes: all sites add 1e5 to `running_var` and 1e-3 to `running_mean`, and one adds 1e5 to both.
+- **Cause:** Every size was a norm over many tensors, or their minimum. The proof above covers only a statistic that no other site updates.
+- **Fix:** The size `diverged_vector_count`; see [outlier-medians.md](outlier-medians.md).
+- **Test:** `test_large_buffer_does_not_hide_an_outlier_in_a_statistic`.
+- **Open:** The cases of the proof (`…in_a_tensor_without_a_limit`), a frozen vector beside the statistic (`test_frozen_vector_does_not_hide_…`), and a size that only one or two sites have
+  (`test_size_that_few_sites_have_is_limited`), whose public limit would disclose it. All are expected failures.

@@ -37,4 +37,12 @@
 - **Test:** In `tests/deterministic/test_outlier_retries.py`, `test_retry_excludes_listed_outliers_beside_large_sites` and
   `test_outliers_are_excluded_if_they_and_large_sites_are_a_majority`, whose second case is an expected failure. The finder's case passes on real processes.
 - **Later:** [Measured sizes](size-report.md) replaced this mechanism. That entry says what no rule can decide.
-- **Still open:** `test_outliers_beside_large_sites_are_left_out` is the expected failure.
+
+## Diverged sites set their own median
+
+- **Found by:** A review of the removed IDs (K8), and an independent test on real processes: changes of 1e-4 (four sites), 0.2 (two) and 1.2 (three, which had 1e-4 before). 0.3.0 left out the three.
+- **Cause:** The three moved the median from a small site to a large one.
+- **Fix:** A minority beyond the previous limit does not count toward the median; see [outlier-medians.md](outlier-medians.md).
+- **Tests:** `test_outliers_beside_large_sites_are_left_out`, and both tests of `test_outlier_retries.py` with their original workloads.
+- **Open:** Without a previous limit, these sizes are those of five healthy sites beside four nearly idle ones. A minority that grows in steps raises the previous limit as healthy sites would.
+  The expected failures are `…are_left_out_in_a_cold_start` and `test_third_of_the_sample_is_left_out_at_11000_times_the_power_mean_of_the_others`.
