@@ -2,7 +2,8 @@
 
 Found by independent tests, run by models: a retail pilot, the dashboard in a browser, a check of the assumptions about
 dependencies, and a list of all promises. The fixed commands, and the procedure from a backup over the loss of all disks to
-further training, were then run on three replicas with two training jobs.
+further training, were then run on three replicas with two training jobs. So was `recover --version`, with the dashboard open, and
+`archive check` against MinIO in another region.
 
 ## Commands
 
@@ -54,7 +55,7 @@ a large value, fits 390 px, says that the search covers five versions, and drops
 | 16 | A second vector | site-checks.md names SEC-10. |
 | 17 | An old `privacy-budget.bin` | Fixed: the greater of two counts applies. running.md says so. |
 | 18 | "Cannot be undone" | revoke.md names the two procedures after which it must be repeated. |
-| 19 | Reads without a quorum | No longer a known issue. |
+| 19 | Reads without a quorum | No longer true: with one replica down and another's etcd failing, the third answered three reads in 36 s, with the warning. |
 | 20 | "No known loss" | The README lists the losses. |
 | 21 | An interrupted backup | Fixed with WRONG-70: the dry run accepts it. |
 | 22 | `audit` omits or repeats | Fixed: reads need a quorum, and a command takes effect once. |
