@@ -90,6 +90,21 @@ def test_ordinary_fit_trains_only_the_tensors_that_the_federation_does_not_freez
     assert all(parameter.requires_grad for parameter in module.parameters())
 
 
+def test_checkpointed_layer_behind_a_frozen_one_is_trained():
+    checkpoint = import_extra("torch.utils.checkpoint").checkpoint
+
+    def fit(module, context):
+        checkpoint(module[1], module[0](torch.ones(4)), use_reentrant=True).backward()
+        torch.optim.SGD(module[1].parameters(), lr=1).step()
+        return 1
+
+    source, module = create_module(0), create_module(1).requires_grad_(True)
+
+    result = call_trainer(adapter.create_trainer(module, fit), source)
+
+    assert result.model["1.bias"] == pytest.approx(source[1].bias.item() - 1)
+
+
 def test_fit_that_changes_a_frozen_tensor_is_refused():
     def fit(module, context):
         module[0].bias.data[3] += 1e-3

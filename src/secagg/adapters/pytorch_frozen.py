@@ -6,6 +6,7 @@ from typing import Any
 
 import torch
 from numpy.typing import NDArray
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from secagg.adapters.pytorch_entries import ModuleEntries
 from secagg.adapters.pytorch_loading import compute_checksum
@@ -37,19 +38,26 @@ def select_frozen_names(
 
 @contextlib.contextmanager
 def disable_gradients(module: torch.nn.Module, frozen_names: Collection[str]) -> Iterator[None]:
-    """An optimizer skips these parameters. A later base may train them again."""
+    """Delete these parameters' gradients before each step, so that an optimizer skips them.
+
+    `requires_grad` stays: without it, reentrant checkpointing would train no layer behind them.
+    """
     parameters = [
         parameter
         for name, parameter in module.named_parameters(remove_duplicate=False)
         if name in frozen_names and parameter.requires_grad
     ]
-    for parameter in parameters:
-        parameter.requires_grad, parameter.grad = False, None
-    try:
+    parameter_ids = set(map(id, parameters))
+
+    def delete_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
+        """PyTorch calls this before every step in the process, also for another site's module."""
+        for group in optimizer.param_groups if parameter_ids else ():
+            for parameter in group["params"]:
+                if id(parameter) in parameter_ids:
+                    parameter.grad = None
+
+    with register_optimizer_step_pre_hook(delete_gradients):
         yield
-    finally:
-        for parameter in parameters:
-            parameter.requires_grad = True
 
 
 class FrozenChecksums:
