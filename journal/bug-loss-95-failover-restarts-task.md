@@ -25,7 +25,9 @@ Only the last was built. The others were rejected on reading the code.
 
 ## Cost
 
-- Two more commits for a small task, which still takes under 2 s in virtual time. A large one adds a commit every 0.5 s plus 0.25 s for each MB of its checkpoint, during which no part is requested.
+- Two more commits for a small task, which still takes under 2 s in virtual time. A large one adds a commit every 0.5 s plus 0.25 s for each MB of its checkpoint, during which no part is requested. The interval is also at least nine times the previous checkpoint's duration.
+- `benchmarks/task_scale.py` with 45 sites and 100,000 values, on three cores of a machine with a load of 45 to 78, took 41 to 45 s before (3 runs). With checkpoints and the sites' tests of their masks it took 44 to 71 s (5 runs; the time limit of the measurement ended a sixth), and 52 s with the factor of nine (1 run). The runs do not separate the two changes.
+- Among 2,400 sites each blob has about 77 MB of shares, by calculation, and the leader now keeps the bundles beside their table. No run had over 90 sites.
 - If a site without a receipt leaves around a failover, the successor awaits it for up to 60 s, because it cannot tell it from one in its backoff.
 - If no replica has an intact checkpoint for 120 s, or for the task's timeout if that is longer, the attempt aborts and is repeated.
 - Three tests expected a second attempt after a failover. They now cause it by a failed checksum, or drop their site in the first attempt.

@@ -23,6 +23,8 @@ logger = logging.getLogger(__name__)
 _MIN_INTERVAL_SECONDS = 0.5
 _BYTES_PER_SECOND = 4e6
 """Each checkpoint repeats the whole sum, so the interval grows with its size."""
+_INTERVAL_FACTOR = 9
+"""Times the duration of the previous checkpoint, during which no upload advanced."""
 _RETRY_SECONDS = 0.5
 _MIN_LOAD_TIMEOUT_SECONDS = 120.0
 
@@ -98,16 +100,20 @@ class CheckpointStore:
             if checkpoint.setup is not None and checkpoint.setup is not self._setup:
                 setup = await self._store_document(checkpoint.setup)
             progress = await self._store_document(checkpoint.progress)
-            self._due_at = get_monotonic_time() + _MIN_INTERVAL_SECONDS
-            self._due_at += progress.size / _BYTES_PER_SECOND
             return replace(self._open_task, progress=progress, setup=setup)
 
         async def wait_for_stop() -> None:
             await should_stop.wait()
 
+        started_at, has_same_setup = get_monotonic_time(), checkpoint.setup is self._setup
         if changed := await run_until_first_returns(store_blobs(), wait_for_stop()):
             await self._commit_task(changed, spending)
             self._open_task, self._setup = changed, checkpoint.setup
+            now, size = get_monotonic_time(), changed.progress.size if changed.progress else 0
+            self._due_at = now + max(
+                _MIN_INTERVAL_SECONDS + size / _BYTES_PER_SECOND,
+                _INTERVAL_FACTOR * (now - started_at) if has_same_setup else 0.0,
+            )
 
     async def _store_document(self, document: AttemptSetup | TaskProgress) -> BlobRef:
         data = await asyncio.to_thread(encode, document)
