@@ -6,3 +6,5 @@
 - **Fix:** A provisional state is compared only with a later version that has no signed base.
 - **Cost:** After a revert or a replacement, an unchecked diverged state serves up to two more calls.
 - **Test:** `test_return_to_a_small_model_reverts_no_state`.
+- **A regression:** Comparing the numbers alone kept a diverged state until the discarded number returned, as an independent test showed. A lower version now
+  replaces the recorded one (`test_diverged_state_is_reverted_one_version_after_a_discard`).

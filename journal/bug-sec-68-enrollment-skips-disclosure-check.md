@@ -20,7 +20,7 @@ connected, and offer a command to accept later. That would stop a large federati
 
 **Fix.** The first verdict overlooked the job's history. Two sums on one model expose a site only if the *earlier* sample came from few sites, and the earlier
 samples are on record, whether the job is paused or not. `model revert`, `model replace` and `job create` now count the distinct survivors of the job's last 8
-versions, or its open, connected sites if those are more. For a further job, the existing jobs' counts suffice: if their samples vary, no sample of the new job
+versions, or its eligible sites if those are more. (Subtracting only the closed sites came first; an independent test then passed the check with sites that have no trainer.) For a further job, the existing jobs' counts suffice: if their samples vary, no sample of the new job
 matches one. `test_command_counts_only_the_sites_that_run_the_job` shows it.
 
 **Cost.** These commands read 8 certificates, unless the roster alone already decides. A job with one or two versions needs `--accept-disclosure` during a wide outage.

@@ -8,3 +8,6 @@
   on the dropout of a trainer that calls `eval()` once at its start.
 - **Test:** `tests/adapters/test_pytorch_modes.py`.
 - **Cost:** A module that is partly in evaluation mode gets up to two further `train()` passes in each call.
+- **A regression:** Calling `train()` on the root failed beside a `torch.export` submodule, as an independent test showed. Only submodules in evaluation mode are switched.
+- **Not changed:** A `fit` that merges into a frozen weight still fails the frozen checksum, because `(w + BA) - BA` is not `w`. A tolerance of a few roundings
+  would also accept real training of a frozen bfloat16 weight, and discard it silently.

@@ -1,5 +1,7 @@
 """A layer may derive values when its mode changes, so entries move only in training mode."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
@@ -59,3 +61,13 @@ def test_files_do_not_depend_on_the_mode_and_preserve_it(is_training, tmp_path):
 
     assert (module(), load_file(path)) == (15, create_model(5))
     assert (module.training, module.dropout.training) == (is_training, not is_training)
+
+
+def test_submodule_that_refuses_train_works_beside_one_in_evaluation_mode():
+    module = torch.nn.Sequential(FoldingLayer().eval(), torch.nn.Identity())
+    module[1].train = mock.Mock(side_effect=NotImplementedError)  # As after `torch.export`.
+    train = adapter.create_trainer(module, lambda module, _: (1, {"y": module[0]()}))
+
+    result = train({f"0.{name}": value for name, value in create_model(2).items()}, CONTEXT)
+
+    assert result.metrics == {"y": 12}

@@ -77,17 +77,17 @@ def test_revocation_warns_about_the_sample_of_a_further_job(authority):
 
 
 @pytest.mark.parametrize(
-    ("head_version", "survivor_count", "connected_count", "closed_count", "is_refused"),
+    ("head_version", "survivor_count", "connected_count", "eligible_count", "is_refused"),
     [
-        pytest.param(20, 600, 600, 0, True, id="one_sample_runs_the_job"),
-        pytest.param(20, 600, 800, 200, True, id="other_sites_are_closed"),
+        pytest.param(20, 600, 600, 600, True, id="one_sample_runs_the_job"),
+        pytest.param(20, 600, 800, 600, True, id="other_sites_are_ineligible"),
         pytest.param(20, 800, 0, 0, False, id="outage"),
-        pytest.param(1, 540, 800, 0, False, id="short_history"),
+        pytest.param(1, 540, 800, 800, False, id="short_history"),
         pytest.param(0, 0, 0, 0, False, id="not_started"),
     ],
 )
 def test_command_counts_only_the_sites_that_run_the_job(
-    authority, head_version, survivor_count, connected_count, closed_count, is_refused
+    authority, head_version, survivor_count, connected_count, eligible_count, is_refused
 ):
     roster = authority.read_state().roster
     site_ids = [entry.site_id for entry in roster.sites[:survivor_count]]
@@ -95,7 +95,7 @@ def test_command_counts_only_the_sites_that_run_the_job(
     client.get_status.return_value = SimpleNamespace(
         head_version=head_version,
         connected_site_count=connected_count,
-        closed_site_count=closed_count,
+        eligible_site_count=eligible_count,
     )
     client.list_versions.return_value = [
         SimpleNamespace(survivor_ids=ids) for ids in (site_ids[:540], site_ids[-540:])

@@ -38,6 +38,7 @@ def test_closed_sites_are_not_trained_and_are_no_failures(create_deployment):
 
     reason = "2 of 4 connected sites are open for a whole round"
     wait_until(lambda: reason in deployment.get_status().waiting_reason, "the round waits")
+    assert deployment.get_status().eligible_site_count == 2
     output = run_command("status", deployment.path, "--check").stdout
     assert f"Closed:  2 of them, by their own windows: {closing_id}, {closed_id}" in output
 

@@ -1,3 +1,4 @@
+import collections
 import re
 from decimal import Decimal
 from fractions import Fraction
@@ -144,6 +145,11 @@ def test_largest_result_has_each_value_right():
         pytest.param({"x": "731"}, "'x' has type str", id="text"),
         pytest.param({"x": [731, None]}, "missing values", id="none"),
         pytest.param({"x": np.ma.array([731, 1], mask=[1, 0])}, "missing values", id="masked"),
+        pytest.param(
+            {"x": collections.deque([np.ma.array([731, 1], mask=[1, 0])])},
+            "missing values",
+            id="masked_row_of_a_deque",
+        ),
         pytest.param(
             {"x": [(np.ma.array([731, 1], mask=[1, 0]),)]}, "missing values", id="masked_row"
         ),

@@ -194,12 +194,23 @@ def test_trainer_version_of_a_job_that_the_site_does_not_run_is_refused():
         SiteOptions().add_trainer_versions({"demnd": "1"}, ["demand"])
 
 
-def test_hours_in_a_time_zone_without_a_file_are_refused(monkeypatch, tmp_path):
+@pytest.mark.parametrize("name", ["Europe/Vienna", "US/Eastern", "Japan", "Etc/GMT+5"])
+def test_hours_in_a_time_zone_without_a_file_are_refused(name, monkeypatch, tmp_path):
     with use_time_zone("UTC"), monkeypatch.context() as patch:
         patch.setenv("TZDIR", str(tmp_path))
-        patch.setenv("TZ", "Europe/Vienna")
+        patch.setenv("TZ", name)
         time.tzset()
 
         assert Availability.parse([]).is_always_open
-        with pytest.raises(ConfigurationError, match=r"Europe/Vienna.*tzdata"):
+        with pytest.raises(ConfigurationError, match=rf"{re.escape(name)}.*tzdata"):
             Availability.parse(["22:00-06:00"])
+
+
+@pytest.mark.parametrize("name", ["", "UTC", "Etc/UTC", "UTC0", "<+00>0", ":/etc/localtime"])
+def test_utc_needs_no_file(name, monkeypatch, tmp_path):
+    with use_time_zone("UTC"), monkeypatch.context() as patch:
+        patch.setenv("TZDIR", str(tmp_path))
+        patch.setenv("TZ", name)
+        time.tzset()
+
+        assert not Availability.parse(["22:00-06:00"]).is_always_open

@@ -195,6 +195,17 @@ async def test_return_to_a_small_model_reverts_no_state(next_version, is_base_si
 
 
 @run_in_event_loop
+async def test_diverged_state_is_reverted_one_version_after_a_discard(tmp_path):
+    site = FakeSite(tmp_path)
+    site.version = 7
+    (await site.train(1e12)).release_call()
+    site.version = 0
+    (await site.train(1e12)).reject_call(is_retained=False)
+
+    assert await site.get_next_start() == (0, True)
+
+
+@run_in_event_loop
 async def test_small_initial_model_reverts_no_state_in_a_retry(tmp_path):
     site = FakeSite(tmp_path)
     site.base_value = 1e-4

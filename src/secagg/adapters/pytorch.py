@@ -167,8 +167,9 @@ def _use_training_mode(module: torch.nn.Module) -> Iterator[None]:
     """
     modes = [(item, getattr(item, "training", True)) for item in module.modules()]
     try:
-        if not all(mode for _, mode in modes):
-            module.train()
+        for item, _ in modes:  # Not from the root: an exported submodule refuses every `train`.
+            if not getattr(item, "training", True):
+                item.train()
         yield
     finally:
         for item, mode in modes:  # `train` sets the children too, and parents come first.

@@ -333,6 +333,8 @@ class ClusterStatus(Document, frozen=True, kw_only=True):
     signed_policy: bytes
     roster_digest: bytes
     connected_site_count: int
+    eligible_site_count: int = 0
+    """The connected sites that an attempt could count now."""
     closed_site_count: int = 0
     """The connected sites whose windows would not cover an attempt that opened now."""
     closed_site_ids: tuple[str, ...] = ()

@@ -15,7 +15,7 @@ import itertools
 import math
 import numbers
 import unicodedata
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -203,9 +203,13 @@ def convert_to_array(name: str, value: Any) -> NDArray[Any]:
     return array.astype(np.float64) if array.dtype.kind == "f" else array
 
 
+def _is_nested_sequence(value: object) -> bool:
+    return isinstance(value, Sequence) and not isinstance(value, str | bytes | memoryview | range)
+
+
 def has_labels(value: Any, depth: int = 0) -> bool:
     """Whether `value` is or holds a table or a series whose labels are not its positions."""
-    if isinstance(value, list | tuple):
+    if _is_nested_sequence(value):
         items = (item for item in value if not isinstance(item, int | float | np.generic))
         return depth < _MAX_DIMENSION_COUNT and any(has_labels(item, depth + 1) for item in items)
     if isinstance(indexes := getattr(value, "indexes", None), Mapping):  # xarray
@@ -219,7 +223,7 @@ def has_labels(value: Any, depth: int = 0) -> bool:
 
 def has_masked_values(value: Any, depth: int = 0) -> bool:
     """`np.asarray` drops the mask of an array, and of each array in a list."""
-    if isinstance(value, list | tuple):
+    if _is_nested_sequence(value):
         items = (item for item in value if not isinstance(item, int | float | np.generic))
         return depth < _MAX_DIMENSION_COUNT and any(
             has_masked_values(item, depth + 1) for item in items

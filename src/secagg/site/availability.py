@@ -11,6 +11,7 @@ import time
 import unicodedata
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Self
 
 from secagg.errors import ConfigurationError
@@ -21,6 +22,10 @@ _MAX_SEARCH_MINUTES = 3 * _DAY_MINUTES
 _MAX_TEXT_LENGTH = 1000
 _TIME = r"(?:[0-9]{4}|[0-9]{1,2}(?:[:.h][0-9]{2}(?::00)?)?)(?: ?(?:[ap]\.?m\.?|h))?"
 _DASH = r"(?:[-\u2010-\u2015\u2212~]{1,2}|to|\.\.)"
+_FILELESS_ZONE_PATTERN = re.compile(
+    r"|(Etc/)?(UTC|GMT)|/etc/localtime|([A-Z]{3,}|<.*>)[+-]?\d.*", re.I
+)
+"""UTC itself, or a POSIX rule such as `GMT0BST`."""
 _WINDOW_PATTERN = re.compile(rf"({_TIME}) ?{_DASH} ?({_TIME})(?: ?[,;] ?| and | |\Z)")
 
 
@@ -55,10 +60,11 @@ def _iterate_minutes(text: str) -> Iterator[int]:
 
 
 def _validate_time_zone() -> None:
-    """Without the file that TZ names, libc uses UTC under the first letters of that name."""
+    """Without the file that TZ names, libc uses UTC."""
     name = os.environ.get("TZ", "").removeprefix(":")
-    is_fallback = time.timezone == time.altzone == 0 and name.startswith(f"{time.tzname[0]}/")
-    if is_fallback and not name.startswith("Etc/UTC"):
+    path = Path(os.environ.get("TZDIR") or "/usr/share/zoneinfo", name)
+    is_utc = time.timezone == time.altzone == 0
+    if is_utc and not _FILELESS_ZONE_PATTERN.fullmatch(name) and not path.is_file():
         raise ConfigurationError(
             f"TZ={name!r} is unknown on this machine, so the available hours would be in UTC; "
             "correct the name, or install the package tzdata"

@@ -30,4 +30,4 @@ async def _count_active_sites(client: ClusterClient) -> int | None:
         return None
     versions = await client.list_versions(max(status.head_version - _RECENT_VERSION_COUNT, 0) + 1)
     survivor_ids = {site_id for version in versions for site_id in version.survivor_ids}
-    return max(len(survivor_ids), status.connected_site_count - status.closed_site_count)
+    return max(len(survivor_ids), status.eligible_site_count)

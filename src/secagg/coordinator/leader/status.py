@@ -18,12 +18,15 @@ from secagg.protocol.verdict import MAX_NAMED_SITE_COUNT, Problem, Verdict, comp
 from secagg.release import SOFTWARE_VERSION
 
 
-def _group_ineligible_sites(leader: Leader, now: float) -> dict[Exclusion, list[int]]:
+def _list_reporting_sites(leader: Leader) -> list[int]:
     """A site that has just connected has stated nothing yet."""
-    presence, view = leader.presence, leader.view
-    indexes = filter(view.roster.is_enrolled, filter(presence.has_report, presence.connected))
-    groups = defaultdict(list)
-    for index, reason in list_ineligible_sites(presence, sorted(indexes), view, now).items():
+    indexes = filter(leader.presence.has_report, leader.presence.connected)
+    return sorted(filter(leader.view.roster.is_enrolled, indexes))
+
+
+def _group_ineligible_sites(leader: Leader, now: float) -> dict[Exclusion, list[int]]:
+    indexes, groups = _list_reporting_sites(leader), defaultdict(list)
+    for index, reason in list_ineligible_sites(leader.presence, indexes, leader.view, now).items():
         groups[reason].append(index)
     return groups
 
@@ -129,6 +132,7 @@ def build_status(
         signed_policy=state.signed_policy,
         roster_digest=state.roster.digest,
         connected_site_count=len(leader.presence.connected),
+        eligible_site_count=len(_list_reporting_sites(leader)) - sum(map(len, ineligible.values())),
         closed_site_count=len(ineligible[Exclusion.CLOSED]),
         closed_site_ids=tuple(
             sites[index].site_id for index in ineligible[Exclusion.CLOSED][:MAX_NAMED_SITE_COUNT]

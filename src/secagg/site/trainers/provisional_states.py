@@ -68,13 +68,19 @@ class ProvisionalStates:
         """Return whether `state_id`, the current state, was replaced by an earlier one."""
         if state_id not in self._record.entries:
             return False
+        if later := [
+            item for item in self._record.entries.values() if item.base_version > base_version
+        ]:
+            for item in later:  # A recovery has discarded their bases.
+                item.base_version = base_version
+            self._write_record()
         entries = dict(self._record.entries)
         diverged_entries: list[_Entry] = []
         # A model of zeros has no scale yet.
         limit = MAX_GROWTH_FACTOR * max(measure_base_norm(), self._record.reverted_norm)
         while (entry := entries.pop(state_id, None)) is not None:
             # Until a version follows the call, the model says nothing about the others' updates.
-            if entry.base_version >= base_version or not 0 < limit < entry.update_norm:
+            if entry.base_version == base_version or not 0 < limit < entry.update_norm:
                 break
             diverged_entries.append(entry)
             state_id = entry.previous_state_id
