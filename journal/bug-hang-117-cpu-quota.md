@@ -32,6 +32,6 @@ A first attempt waited only if `complete_tail` had taken more than a tick, and m
 
 **Cost.** Two ticks if a claimant dies before anyone has heard it. A leader whose majority needs a hung disk steps down after 60 s instead of 15.
 
-**Limits.** Two fsyncs on the slower survivor are what P1 requires. The logs of the original run are gone, so these causes fit it but are not proven to be its own.
+**Limits.** Two fsyncs on the slower survivor are what P1 requires. The logs of the original run were not at hand, so these causes fit it but are not proven to be its own.
 
 **Test.** `test_claim_that_waits_for_a_slow_disk_is_not_superseded`.

@@ -13,3 +13,6 @@ The procedure now deletes the guard and the reported version of every job. The c
 because a coordinator could then replay the two signed policies in turn to clear the site's guard.
 
 **Test.** `test_second_upgrade_ignores_the_receipts_of_jobs_from_before_the_downgrade`.
+
+**Checked again** with the programs of 0.2.0. The unchanged script still exits with 1: the replica serves, and the job waits. It deletes only the default job's guard, as the earlier manual said.
+With the manual's present step, which deletes every job's, it exits with 0. So the script is outdated, and the site's refusal is P5.

@@ -12,3 +12,4 @@ that can still be looked up are linked into its successor, so a refusal afterwar
 **Cost.** The renamed directories keep their space. On a kernel that cannot rename a corrupt directory, the command still fails until `e2fsck` has run.
 
 **Tests.** `tests/administration/test_corrupt_directories.py`.
+Both commands also ran on ext4 with one flipped bit in the block of `ledger` or `blobs`, and training continued.

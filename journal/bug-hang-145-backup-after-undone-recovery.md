@@ -11,3 +11,6 @@
 **Cost.** `audit` lists commands that are no longer in force, as after a restore.
 
 **Tests.** `test_backup_of_a_recovered_cluster_continues_after_the_return` and `test_three_replicas_return_to_the_discarded_versions`.
+
+**A related lead, not reproduced.** `secagg backup` once hung in an upgrade test. 32 runs against three replicas of formats 1 to 4, from the start of their migration through a kill and a restart, took at most 6 s each on a loaded machine.
+Every loop of the command is bounded, but each file that no replica has costs one whole `--timeout`, which can look like a hang.
