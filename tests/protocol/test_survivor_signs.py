@@ -109,3 +109,16 @@ def test_negative_dropout_leaves_the_relative_accuracy_under_an_early_plan(
     assert (record.has_early_plan, record.survivor_count) == (True, 5)
     expected_values = create_values(LARGE_VALUE_COUNT, 1)
     np.testing.assert_allclose(cluster.view.base_model.get_values(0), expected_values, 0.01)
+
+
+@pytest.mark.parametrize(("base_value", "expected_flag"), [(0, False), (-0.1, False), (0.1, True)])
+def test_slow_links_carry_the_further_bits_only_for_a_trained_nonnegative_tensor(
+    base_value, expected_flag
+):
+    base = {"weight": np.full(LARGE_VALUE_COUNT, base_value, np.float32)}
+    results = [TrainResult({"weight": base["weight"] + change}, 100) for change in (1, 2, -1, 3)]
+    run = Aggregation(base, results)
+
+    assert anticipate_signs(run.bounds, run.base).nonnegative_flags == (True,)
+    bounds = anticipate_signs(run.bounds, run.base, has_slow_links=True)
+    assert bounds.nonnegative_flags == (expected_flag,)

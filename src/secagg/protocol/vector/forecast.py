@@ -165,14 +165,18 @@ def _can_become_nonnegative(base: Model, index: int, max_change: float) -> bool:
     return base.min_values[index] + max_change >= 0
 
 
-def anticipate_signs(bounds: Bounds, base: Model) -> Bounds:
+def anticipate_signs(bounds: Bounds, base: Model, *, has_slow_links: bool = False) -> Bounds:
     """Flag the tensors whose negative values may all be those of sites that then drop out.
 
     The survivors' signs decide which accuracy a tensor needs. The flag can triple a tensor's bits,
-    so one site that returns zeros for ordinary weights must not set it.
+    so one site that returns zeros for ordinary weights must not set it. Slow links may be unable
+    to carry those bits, so beside them a large tensor must have been trained to be nonnegative.
     """
-    flags = list(bounds.nonnegative_flags)
+    flags, small_indexes = list(bounds.nonnegative_flags), select_small_tensors(base)
     for index in itertools.compress(range(len(flags)), bounds.partly_nonnegative_flags):
+        if has_slow_links and index not in small_indexes:
+            flags[index] |= base.min_values[index] >= 0 and base.magnitude_ranges[index][1] > 0
+            continue
         max_change = _DROPOUT_GROWTH * bounds.tensor_bounds[index] / bounds.sample_count
         flags[index] |= _can_become_nonnegative(base, index, max_change)
     return replace_fields(bounds, nonnegative_flags=tuple(flags))

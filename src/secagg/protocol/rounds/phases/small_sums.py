@@ -14,7 +14,7 @@ from secagg.protocol.rounds.plans import (
     awaits_rates,
     find_early_plan_error,
     get_forecast,
-    plan_uploads,
+    plan_measured_uploads,
 )
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.state import ClusterState
@@ -23,7 +23,7 @@ from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.sharing.field import Elements
 from secagg.protocol.sharing.reports import SumKind, restore_report_sum
 from secagg.protocol.vector.bound_report import decode_bounds
-from secagg.protocol.vector.forecast import anticipate_signs, create_forecast
+from secagg.protocol.vector.forecast import create_forecast
 from secagg.protocol.vector.outliers import NO_LIMITS
 from secagg.protocol.vector.size_report import find_disputed_size, summarize_sizes
 from secagg.protocol.wire import list_positions
@@ -135,8 +135,7 @@ class SumRevealPlanner(CommitteePlanner):
         state = replace(view.state, forecast=forecast)
         if not run.is_early:
             positions = list_positions(run.uploaders)
-            bounds = anticipate_signs(bounds, run.base_model)
-            plan = plan_uploads(view, run, presence, run.sizes, bounds, positions)
+            plan = plan_measured_uploads(view, run, presence, bounds, positions)
             return transitions.commit_plan(state, run, plan, now)
         if error is not None:
             return self._abort_for_mismatch(state, error, now)
