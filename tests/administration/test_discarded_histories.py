@@ -137,13 +137,15 @@ def test_return_that_loses_a_version_needs_the_name_of_the_branch(node):
     assert f"lacks the current version {EARLIER_VERSION + 1}" in refusal
     assert "no source has branch='00'" in read_refusal(node, branch_name="00")
     [name] = re.findall(rf"--branch (\w+) continues from version {HEAD_VERSION}", refusal)
-    losses = run_recover(node, branch_name=name)
+    with pytest.raises(ConfigurationError, match="--accept-disclosure"):
+        run_recover(node, branch_name=name)
+    losses = run_recover(node, branch_name=name, accepts_disclosure=True)
 
     assert f"This disk has versions up to version {EARLIER_VERSION + 1} of a branch" in losses
     assert read_stored_state(node).head == expected_head
     assert read_all_records(node)[spending_key] == b"spending"
     use_recovery(node)
-    run_recover(node, branch_name=re.search(r"--branch (\w+)", losses)[1])
+    run_recover(node, branch_name=re.search(r"--branch (\w+)", losses)[1], accepts_disclosure=True)
     assert read_version(node) == EARLIER_VERSION + 1
 
 
@@ -342,7 +344,8 @@ def test_backup_of_a_recovered_cluster_continues_after_the_return(client, node, 
     write_tag_command(client, "undone", 1)
     run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
 
-    assert "1 command(s)" in run_recover(node, None, [get_forks_path(node)])
+    [name] = re.findall(r"--branch (\w+)", read_refusal(node, None, [get_forks_path(node)]))
+    assert "1 command(s)" in run_recover(node, branch_name=name)
 
     client.items = expected_items
     assert run_backup(client, backup).head_version == HEAD_VERSION
@@ -404,13 +407,13 @@ def test_refusal_names_the_branch_with_the_discarded_commands(client, node, tmp_
     run_restore(backup, node)
     use_recovery(node)
     if successor == "command":
-        write_logged_command(node, "ChangeMembership", {"incarnation": 1})
+        write_logged_command(node, "ChangeMembership", {"sample_size": 3})
     else:
         publish_from_base(node)
 
     refusal = read_refusal(node, None, [get_forks_path(node)])
     [name] = re.findall(r"--branch (\w+) continues", refusal)
-    losses = run_recover(node, branch_name=name)
+    losses = run_recover(node, branch_name=name, accepts_disclosure=successor == "version")
 
     assert "of a branch that this recovery does not continue" in losses
     assert "production" in read_stored_state(node).tags

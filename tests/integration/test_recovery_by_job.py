@@ -7,13 +7,16 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
+from secagg.administration.recovery.sources import read_disk_states
 from secagg.configuration import get_job_directory
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.storage.blobs import BlobStore
+from secagg.storage.ledger.directory import open_node_ledger
 from tests.integration import blocking_evaluator, test_jobs
 from tests.integration.base_case import MEAN_OF_ALL
 from tests.integration.test_corrupt_state import recover
 from tests.support.commands import read_json_output, run_command
+from tests.support.ledger_files import read_head
 from tests.support.replica_group import wait_until
 
 
@@ -79,9 +82,10 @@ def test_discard_keeps_the_revert_and_the_tag_and_can_be_undone(federation, tmp_
         ("coordinator", "recover") if command == "recover" else ("restore", tmp_path / "backup")
     )
     options = ("--version", f"{job}=2", "--yes", "--accept-disclosure")
-    federation.restart_cluster(
-        " ".join(run_command(*arguments, node.path, *options).stdout.split())
-    )
+    output = run_command(*arguments, node.path, *options).stdout
+    states = read_disk_states(open_node_ledger(node), read_head(node))
+    assert [key for key, item in states.items() if item.retry.accepts_unknown_results] == [job]
+    federation.restart_cluster(" ".join(output.split()))
 
     assert federation.read_job_output("model", "tags") == {"production": 1}
     federation.train_until(3)
@@ -93,7 +97,7 @@ def test_discard_keeps_the_revert_and_the_tag_and_can_be_undone(federation, tmp_
         "coordinator", "recover", node.path, "--from", forks_path, "--yes", expected_exit_code=1
     )
     [branch_name] = re.findall(r"--branch (\w+)", " ".join(result.stderr.split()))
-    federation.restart_cluster(recover(node, "--branch", branch_name))
+    federation.restart_cluster(recover(node, "--branch", branch_name, "--accept-disclosure"))
 
     assert federation.read_job_output("model", "list") == expected_versions
     federation.train_until(5)

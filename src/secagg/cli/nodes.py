@@ -179,12 +179,19 @@ def recover_cluster(
             return
         prompt = f"The cluster will continue from {describe_versions(findings.versions)}"
         for discard in findings.discards:
+            is_foreign = discard.version < findings.versions.get(discard.job, NO_VERSION)
+            branch = " of another branch" if is_foreign else ""
             if discard.version == NO_VERSION:
-                prompt += f", and discard the job {discard.job}"
+                prompt += f", and discard the job {discard.job}{branch}"
+            elif discard.version == discard.newest_version:
+                prompt += (
+                    f", and accept the disclosure of any lost versions after {discard.version}"
+                    f"{format_job_suffix(discard.job)}"
+                )
             else:
                 prompt += (
                     f", and discard versions {discard.version + 1} to {discard.newest_version}"
-                    f"{format_job_suffix(discard.job)} with their tags"
+                    f"{format_job_suffix(discard.job)}{branch} with their tags"
                 )
         ask_to_continue(prompt, findings.unreachable_names)
 

@@ -8,6 +8,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from secagg.administration.backups.version_selection import NO_VERSION, describe_versions
+from secagg.administration.recovery.later_records import describe_undone_records
 from secagg.administration.recovery.source_history import SourceHistory
 from secagg.cluster.rebuild_rules import is_recovery_entry
 from secagg.errors import ConfigurationError
@@ -43,7 +44,7 @@ def get_branch_name(history: SourceHistory) -> str:
 def select_branch(
     request: BranchRequest, current: SourceHistory, branches: Sequence[SourceHistory]
 ) -> SourceHistory:
-    """Return the history to continue. Only `request.name` can give up a version of `current`."""
+    """Return the history to continue. Only `request.name` can give up anything of `current`."""
     for branch in branches:
         if get_branch_name(branch) == request.name:
             return branch
@@ -62,6 +63,8 @@ def select_branch(
     elif candidates and (state := candidates[0].find_missing_head(current.states)):
         lost_version = describe_versions({state.job: state.head_manifest.version})
         cause = f"the discarded history lacks the current {lost_version}"
+    elif candidates and (records := describe_undone_records(current, candidates[0])):
+        cause = f"the discarded history lacks {records} of the current one"
     elif candidates:
         return candidates[0]
     elif diverged:

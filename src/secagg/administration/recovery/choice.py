@@ -14,9 +14,11 @@ from secagg.administration.backups.losses import (
     describe_lost_successor,
 )
 from secagg.administration.backups.version_selection import describe_versions
+from secagg.administration.recovery import abandoned_histories
 from secagg.administration.recovery.branches import BranchRequest, get_branch_name, select_branch
 from secagg.administration.recovery.command_log import select_foreign_records
 from secagg.administration.recovery.discarded_versions import DiscardVersions
+from secagg.administration.recovery.later_records import describe_undone_records
 from secagg.administration.recovery.source_history import (
     SourceHistory,
     count_versions,
@@ -33,6 +35,7 @@ from secagg.cluster.rebuild_rules import (
 )
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
+from secagg.protocol.archive import ArchivePolicy
 from secagg.protocol.jobs import format_job_suffix
 from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
 from secagg.protocol.rounds.state import get_audit_key
@@ -52,6 +55,12 @@ class Choice:
     """Those of every source, which no choice may undo."""
     permanent_records: Mapping[str, bytes] = field(default_factory=dict)
     """The other histories' privacy spending, and the command log of the one that a return ends."""
+    discards: Sequence[DiscardVersions] = ()
+    """The other histories' versions, which need the same acceptance as those of `history`."""
+    archive_policy: ArchivePolicy | None = None
+    """It replaces that of `history`."""
+    archived_versions: Mapping[str, set[int]] = field(default_factory=dict)
+    """By job, the versions of `history` whose files an abandoned one has moved to the buckets."""
 
 
 async def choose_history(
@@ -88,7 +97,7 @@ async def choose_history(
             head.chain_tip not in ancestor_ids or head.recovery_ids != plan.head.recovery_ids
         ):
             histories[name] = await load_history(head)
-    chosen = _select_longest(highest, histories, offered_summaries.keys())
+    chosen = current = _select_longest(highest, histories, offered_summaries.keys())
     permanent_records: dict[str, bytes] = {}
     if request.is_return(chosen):
         permanent_records = _select_command_log(chosen)
@@ -106,25 +115,40 @@ async def choose_history(
     named_ids = [*file_ids, *filter(None, (item.lost_id for item in summaries.values()))]
     if lost_ids := [key for key in named_ids if key > chosen.head.id and not pool.read_entry(key)]:
         losses.append(describe_lost_successor(max(lost_ids), chosen.head))
+    abandoned = [current, highest]
+    abandoned += (
+        item
+        for name, item in histories.items()
+        if name not in offered_summaries and item.head.recovery_ids == current.head.recovery_ids
+    )
     for header in plan.discarded_heads:
         if not knows_recoveries(chosen.head.header, header):
-            versions = describe_versions((await load_history(header)).versions)
+            abandoned.append(await load_history(header))
+            versions = describe_versions(abandoned[-1].versions)
             losses.append(
                 "Another history, from a `recover` or `restore` of which this one does not know, "
                 f"ends with {versions} in the entry {header.id}. It will be discarded."
             )
     losses += filter(None, (_describe_surplus(*item, chosen) for item in histories.items()))
-    revocations = (
-        item for other in histories.values() for item in other.federation.signed_revocations
-    )
+    others = [*histories.values(), *abandoned]
+    revocations = (item for other in others for item in other.federation.signed_revocations)
     permanent_records |= {
         key: value
-        for other in histories.values()
+        for other in others
         for key, value in other.records.items()
         if key.startswith(SPENDING_KEY_PREFIX)
     }
     foreign_records = select_foreign_records(permanent_records, chosen.records)
-    return Choice(chosen, losses, tuple(revocations), foreign_records)
+    archived_versions = abandoned_histories.map_archived_versions(chosen, abandoned)
+    return Choice(
+        abandoned_histories.add_archived_groups(chosen, archived_versions),
+        losses,
+        tuple(dict.fromkeys(revocations)),
+        foreign_records,
+        abandoned_histories.list_foreign_discards(chosen, current, abandoned, histories.values()),
+        abandoned_histories.select_archive_policy(chosen, abandoned),
+        archived_versions,
+    )
 
 
 def _select_command_log(history: SourceHistory) -> dict[str, bytes]:
@@ -161,17 +185,18 @@ def _select_longest(
 
 def _describe_surplus(name: str, other: SourceHistory, chosen: SourceHistory) -> str | None:
     subject = name.capitalize() if name == _OWN_NAME else name
+    records = describe_undone_records(other, chosen)
     if state := chosen.find_missing_head(other.states):
         return (
             f"{subject} has versions up to version {state.head_manifest.version}"
             f"{format_job_suffix(state.job)} of a branch that this recovery "
             f"does not continue. `--branch {get_branch_name(other)}` continues that one instead."
+            + (f" It also has {records}." if records else "")
         )
-    commands = other.list_commands_beyond(chosen)
-    if command_count := sum(item.command != DiscardVersions.__name__ for item in commands):
+    if records:
         return (
-            f"{subject} has {command_count} command(s) of a branch that this recovery does not "
-            "continue. Check `secagg settings show` afterwards, and repeat them."
+            f"{subject} has {records} of a branch that this recovery does not continue. "
+            "Repeat afterwards what you still need."
         )
     return None
 

@@ -29,7 +29,7 @@ from secagg.errors import ConfigurationError, SecaggError, UnavailableError
 from secagg.identity.revocations import load_revocations, read_unsent_revocations
 from secagg.identity.tls import create_peer_client_context
 from secagg.protocol import wire
-from secagg.protocol.archive import is_version_archived
+from secagg.protocol.archive import is_version_archived, list_archived_versions
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix, get_job_key, get_job_path
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.messages import Endpoint
@@ -103,6 +103,7 @@ async def prepare_continuation(
     federation = replace(
         source.federation,
         signed_revocations=tuple(dict.fromkeys(revocations)),
+        archive_policy=choice.archive_policy or source.federation.archive_policy,
         job_names=tuple(job for job, version in versions.items() if version != NO_VERSION),
     )
     await _fetch_blobs(node, survey, DEFAULT_JOB, [federation.roster])
@@ -158,11 +159,14 @@ async def _prepare_job(
     deleted_keys: list[str] = []
     losses: list[str] = []
     archived_groups = select_movable_groups(state.archived_groups, version)
-    # These versions become recent again, so they leave the archive.
+    archived_versions = choice.archived_versions.get(job, set()).union(
+        list_archived_versions(state.archived_groups)
+    )
+    # These versions become recent again, or their group has forked, so they leave the archive.
     recalled = [
         manifest
         for manifest in (item.manifest for item in items[: version + 1])
-        if is_version_archived(state.archived_groups, manifest.version)
+        if manifest.version in archived_versions
         and not is_version_archived(archived_groups, manifest.version)
     ]
     archive_failure = await recall_blobs(node, job, blobs, recalled)

@@ -3,8 +3,10 @@
 Sites then train again from a model that they have already trained from, as after a revert.
 """
 
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, replace
 
+from secagg.administration.backups.version_selection import NO_VERSION
 from secagg.configuration import NodeConfig
 from secagg.protocol.differencing import require_disclosure_acceptance
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
@@ -20,7 +22,10 @@ class DiscardVersions:
 
     version: int
     newest_version: int | None
-    """None if the command cannot read them, as in a store of an earlier release."""
+    """None if the command cannot read them, as in a store of an earlier release.
+
+    It equals `version` if the operator has accepted the disclosure for versions that no source has.
+    """
     accepts_disclosure: bool
     job: str = DEFAULT_JOB
 
@@ -51,6 +56,23 @@ class DiscardVersions:
             | ({} if self.job == DEFAULT_JOB else {"job": self.job}),
         )
         return {get_audit_key(record.sequence_number): encode(record)}
+
+
+def complete_discards(
+    discards: Iterable[DiscardVersions], versions: Mapping[str, int], accepts_disclosure: bool
+) -> list[DiscardVersions]:
+    """Return `discards` without duplicates, and with the operator's acceptance.
+
+    Without any discard, an acceptance can only concern versions that lost disks held. It then
+    covers each job of `versions`, and gets a record for each.
+    """
+    merged: dict[tuple[str, int], DiscardVersions] = {}
+    for item in sorted(discards, key=lambda item: item.newest_version or 0):
+        merged[item.job, item.version] = replace(item, accepts_disclosure=accepts_disclosure)
+    if merged or not accepts_disclosure:
+        return [merged[key] for key in sorted(merged)]
+    kept_items = ((job, version) for job, version in versions.items() if version != NO_VERSION)
+    return [DiscardVersions(version, version, True, job) for job, version in kept_items]
 
 
 def is_version_discarded(record: AuditRecord, version: int, job: str = DEFAULT_JOB) -> bool:

@@ -1,24 +1,41 @@
-"""The records beyond a backup, other than versions, on the disks that `restore` has surveyed.
+"""The records other than versions that a recovery gives up: those beyond a backup or a branch.
 
-Its recovery entry names those disks' heads as reviewed, so the operator must be shown all of these.
+The recovery entry names the disks' heads as reviewed, so the operator must be shown all of these.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from secagg.administration.backups.chain_copy import AUDIT_PREFIX
 from secagg.administration.recovery.discarded_versions import DiscardVersions
-from secagg.administration.recovery.source_history import index_commands, read_source_history
+from secagg.administration.recovery.source_history import (
+    SourceHistory,
+    index_commands,
+    read_source_history,
+)
 from secagg.administration.recovery.sources import Survey, open_entry_pool
 from secagg.cluster.rebuild_rules import plan_recovery
 from secagg.configuration import NodeDirectory
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
-from secagg.protocol.operations import AuditRecord, ChangeBase, ChangeTag
+from secagg.protocol.operations import (
+    AuditRecord,
+    ChangeArchive,
+    ChangeBase,
+    ChangeCredentials,
+    ChangeMembership,
+    ChangeSettings,
+    ChangeTag,
+)
 from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
+from secagg.protocol.tasks.records import get_task_key
 from secagg.storage.ledger.directory import open_node_ledger
 
 _PERMANENT_PREFIXES = (AUDIT_PREFIX, SPENDING_KEY_PREFIX)
 _TASK_KEY_PART = "/tasks/"
+_RESTART_KEYS_BY_COMMAND = {
+    ChangeSettings.__name__: {"job", "paused"},
+    ChangeMembership.__name__: {"job", "policy_serial", "roster_serial"},
+}
 
 
 @dataclass(frozen=True)
@@ -61,16 +78,36 @@ def _describe_later_records(
 ) -> str:
     known_commands = index_commands(backup_records)
     commands = [
-        _describe_command(record)
+        record
         for key, record in sorted(index_commands(records).items())
         if key not in known_commands and record.command != DiscardVersions.__name__
     ]
+    return _describe_records(commands, records.keys() - backup_records, " that the backup lacks")
+
+
+def describe_undone_records(history: SourceHistory, chosen: SourceHistory) -> str:
+    """Name the commands and task results of `history` that a recovery from `chosen` loses."""
+    commands = [item for item in history.list_commands_beyond(chosen) if _is_undone(item)]
+    failed_keys = map(get_task_key, chosen.federation.open_task_ids)  # Each recovery ends these.
+    return _describe_records(commands, history.records.keys() - chosen.records - set(failed_keys))
+
+
+def _is_undone(record: AuditRecord) -> bool:
+    """A recovery keeps some commands' effects, and its restart repeats `sync` and `resume`."""
+    kept_commands = (item.__name__ for item in (DiscardVersions, ChangeArchive, ChangeCredentials))
+    if record.command in kept_commands or "incarnation" in record.values:
+        return False
+    restart_keys = _RESTART_KEYS_BY_COMMAND.get(record.command)
+    return restart_keys is None or not record.values.keys() <= restart_keys
+
+
+def _describe_records(commands: list[AuditRecord], keys: Iterable[str], suffix: str = "") -> str:
     findings = []
     if commands:
-        descriptions = ", ".join(dict.fromkeys(commands))
-        findings.append(f"{len(commands)} command(s) that the backup lacks ({descriptions})")
-    if count := sum(_TASK_KEY_PART in key and key not in backup_records for key in records):
-        findings.append(f"{count} task result(s) that the backup lacks")
+        descriptions = ", ".join(dict.fromkeys(map(_describe_command, commands)))
+        findings.append(f"{len(commands)} command(s){suffix} ({descriptions})")
+    if count := sum(_TASK_KEY_PART in key for key in keys):
+        findings.append(f"{count} task result(s){suffix}")
     return " and ".join(findings)
 
 

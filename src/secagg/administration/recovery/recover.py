@@ -15,6 +15,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from secagg.administration.backups.version_selection import (
+    NO_VERSION,
     RequestedVersions,
     map_requested_versions,
 )
@@ -32,7 +33,7 @@ from secagg.administration.recovery.continuation import (
     prepare_continuation,
 )
 from secagg.administration.recovery.corrupt_blobs import replace_corrupt_blob_directories
-from secagg.administration.recovery.discarded_versions import DiscardVersions
+from secagg.administration.recovery.discarded_versions import DiscardVersions, complete_discards
 from secagg.administration.recovery.offered_files import copy_offered_files
 from secagg.administration.recovery.source_history import SourceHistory, read_source_history
 from secagg.administration.recovery.sources import (
@@ -160,21 +161,17 @@ async def recover_from_disk(
                 for job, kept_version in continuation.versions.items()
                 if kept_version != source.versions.get(job)
             ]
+            discards = complete_discards(
+                [*discards, *choice.discards], continuation.versions, accepts_disclosure
+            )
             roster = read_intact_blob(BlobStore(node.blob_directory), source.federation.roster)
             for discard in discards:
-                if kept := continuation.jobs.get(discard.job):
+                if discard.version != NO_VERSION and (kept := continuation.jobs.get(discard.job)):
                     discard.require_acceptance(node.config, kept.state.signed_policy, roster or b"")
             confirm(Findings(continuation.versions, discards, losses, survey.unreachable_names))
             migration.commit_changes()
             return await _commit_recovery(
-                node,
-                choice,
-                continuation,
-                survey,
-                other_summaries,
-                discards,
-                read_backs,
-                accepts_disclosure,
+                node, choice, continuation, survey, other_summaries, discards, read_backs
             )
 
 
@@ -186,7 +183,6 @@ async def install_chain(
     version: RequestedVersions,
     discards: Sequence[DiscardVersions],
     iterate_entries: Callable[[], Iterable[Entry]],
-    accepts_disclosure: bool,
 ) -> RestoreReport:
     """Continue from the last of `entries`, which hold its chain, even if a disk has later ones.
 
@@ -202,9 +198,7 @@ async def install_chain(
     continuation = await prepare_continuation(node, choice, version, survey, iterate_entries)
     summaries = survey.peer_summaries.values()
     migration.commit_changes()
-    return await _commit_recovery(
-        node, choice, continuation, survey, summaries, discards, {}, accepts_disclosure
-    )
+    return await _commit_recovery(node, choice, continuation, survey, summaries, discards, {})
 
 
 def _create_branch_request(
@@ -260,18 +254,18 @@ def _create_content(
     continuation: Continuation,
     discards: Sequence[DiscardVersions],
     recovery_count: int,
-    accepts_disclosure: bool,
 ) -> Entry:
     """Return the recovery entry without its position. It holds the states of all jobs."""
     nonce, now = secrets.token_bytes(RANDOM_ID_BYTES), time.time()
     sequence_number = max(item.state.sequence_number for item in continuation.jobs.values())
+    accepted_heads = {(item.job, item.version) for item in discards if item.accepts_disclosure}
     states = {
         job: create_recovered_state(
             replace(item.state, sequence_number=sequence_number),
             nonce,
             recovery_count,
             now,
-            accepts_disclosure=accepts_disclosure,
+            accepts_disclosure=(job, continuation.versions[job]) in accepted_heads,
         )
         for job, item in continuation.jobs.items()
     }
@@ -324,14 +318,11 @@ async def _commit_recovery(
     other_summaries: Collection[LedgerSummary],
     discards: Sequence[DiscardVersions],
     read_backs: Mapping[str, ReadBack],
-    accepts_disclosure: bool,
 ) -> RestoreReport:
     ledger, source = open_node_ledger(node), choice.history
     source_summary = LedgerSummary(headers=(source.head.header,))
     plan = plan_recovery(survey.own_summary, [source_summary, *other_summaries])
-    content = _create_content(
-        node, continuation, discards, len(plan.known_ids) + 1, accepts_disclosure
-    )
+    content = _create_content(node, continuation, discards, len(plan.known_ids) + 1)
     content = replace(content, records={**choice.permanent_records, **content.records})
     revocations = continuation.jobs[DEFAULT_JOB].state.signed_revocations
     await load_revocations(node).add_entries(revocations)  # For etcd's start.

@@ -37,7 +37,7 @@ from secagg.administration.queries.client import EncodedManifest
 from secagg.administration.recovery.command_log import select_foreign_records
 from secagg.administration.recovery.continuation import open_job_blobs
 from secagg.administration.recovery.corrupt_blobs import replace_corrupt_blob_directories
-from secagg.administration.recovery.discarded_versions import DiscardVersions
+from secagg.administration.recovery.discarded_versions import DiscardVersions, complete_discards
 from secagg.administration.recovery.kept_commands import describe_discarded_bases
 from secagg.administration.recovery.later_records import LaterRecords, read_later_records
 from secagg.administration.recovery.recover import (
@@ -187,7 +187,6 @@ async def restore_backup(
             versions,
             discards,
             lambda: _iterate_entries(backup, verified_jobs[DEFAULT_JOB].history.head),
-            accepts_disclosure,
         )
     return replace_fields(report, backup_damage=damage)
 
@@ -265,7 +264,7 @@ def _list_discards(
         newest_version = max([index.head_versions.get(job, 0), *known_versions])
         version = versions.get(job, NO_VERSION)
         discards.append(DiscardVersions(version, newest_version, accepts_disclosure, job))
-    return discards
+    return complete_discards(discards, versions, accepts_disclosure)
 
 
 def _refuse_later_peer(lost_versions: Mapping[str, Mapping[str, str]], survey: Survey) -> None:

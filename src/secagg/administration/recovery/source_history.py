@@ -81,6 +81,15 @@ class SourceHistory:
                 return state
         return None
 
+    def find_last_common_version(self, other: "SourceHistory", job: str) -> int:
+        """Return `NO_VERSION` if there is none. As above, a lost manifest counts as equal."""
+        last_version = min(item.versions.get(job, NO_VERSION) for item in (self, other))
+        for version in range(last_version, NO_VERSION, -1):
+            key = get_version_key(version, job)
+            if len({item.records.get(key) for item in (self, other)} - {None}) <= 1:
+                return version
+        return NO_VERSION
+
     def can_replace(self, other: "SourceHistory") -> bool:
         """Whether this extends `other` by commands, or by versions that it has not discarded."""
         if self.find_missing_head(other.states):
