@@ -10,6 +10,7 @@ import contextlib
 import dataclasses
 import logging
 import math
+from collections.abc import Iterable
 from typing import NoReturn
 
 from aiohttp import web
@@ -59,7 +60,7 @@ from secagg.protocol.operations import (
 )
 from secagg.protocol.reads import READ_INDEX_PATH, Quorum, create_read_index
 from secagg.protocol.rounds.joint_draw import JointDraw
-from secagg.protocol.rounds.state import Checkpoint, get_audit_key
+from secagg.protocol.rounds.state import Checkpoint, ClusterState, get_audit_key
 from secagg.protocol.rounds.transitions import Proposal, claim_leadership
 from secagg.protocol.rounds.view import StateView, describe_missing_model
 from secagg.protocol.verdict import Verdict, create_stalled_job_problem
@@ -76,6 +77,9 @@ _MAX_SEQUENCE_NUMBER = 2**62
 _CATCH_UP_WAIT_SECONDS = 1.0
 _READS_PER_TIMEOUT = 4
 _ANNOUNCEMENT_TICKS = 2
+_DEFERRED_CLAIM_SECONDS = 5.0
+"""It exceeds the time for which another replica awaits a leader that it has not heard yet."""
+_STANDBY_DELAY_SECONDS = 2.0
 
 
 class Leadership:
@@ -96,13 +100,15 @@ class Leadership:
         """Set while this replica leads."""
         self._reduced_shares = ReducedShareCache()
         self._drivers: dict[str, Driver] = {}
-        """By job. One whose model no replica can supply has a `StandbyDriver`."""
+        """By job. One whose model is lost, or is still being downloaded, has a `StandbyDriver`."""
         self._joint_draw = JointDraw()
         self._tasks: TaskService | None = None
         self._unloadable_jobs: set[str] = set()
         self._stepped_down_at = -math.inf
         """When this replica last stepped down because it could load no job."""
         self._suspected_epoch = 0
+        self._deferred_epoch: int | None = None
+        """The epoch after which no other replica has claimed, although this one has waited."""
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -232,7 +238,7 @@ class Leadership:
             *list_organization_problems(driver.leader.view.roster, driver.failing_organizations),
         )
         if isinstance(driver, StandbyDriver):
-            problems = driver.list_problems(problems)
+            problems = driver.list_problems(problems, is_lost=job in self._unloadable_jobs)
         return replace(
             status,
             problems=problems,
@@ -381,6 +387,13 @@ class Leadership:
         if self._has_healthy_leader():
             return  # The tail was that leader's claim.
         records = {job: StateRecord(data) for job, data in states.items()}
+        epoch = records[tail.entry.job_id].state.epoch
+        job_states = (item.state for item in records.values())
+        if epoch != self._deferred_epoch and self._is_catching_up(job_states):
+            changed = self._links.changed
+            if not await changed.wait_until(self._has_healthy_leader, _DEFERRED_CLAIM_SECONDS):
+                self._deferred_epoch = epoch
+            return
         term = StateStore(writer, records, self._hub.set_state)
         record = records.pop(tail.entry.job_id)
         proposal = claim_leadership(record.state, self._services.config.name)
@@ -411,6 +424,24 @@ class Leadership:
             record_own_counts(term, self._hub.spent_rhos),
         )
 
+    def _is_catching_up(self, states: Iterable[ClusterState]) -> bool:
+        """Whether this replica would have to download a model that the others probably have.
+
+        Any follower may lag by one version, so that delays no failover, and reads no disk.
+        """
+        if len(self._services.config.replicas) == 1:
+            return False
+        for state in (item for item in states if item.attempt or not item.is_archived):
+            view, version = self._links.views.get(state.job), state.head_manifest.version
+            is_behind = view is None or view.state.head_manifest.version < version - 1
+            if is_behind and not self._has_base_model(state):
+                return True
+        return False
+
+    def _has_base_model(self, state: ClusterState) -> bool:
+        blobs = self._services.get_job(state.job).blobs.local
+        return blobs.has_blob(state.base_manifest.model)
+
     async def _drive_job(self, term: StateStore, job: str, previous_hints: Hints) -> NoReturn:
         services = self._services.get_job(job)
         async with contextlib.AsyncExitStack() as stack:
@@ -434,7 +465,11 @@ class Leadership:
 
     async def _run_standby(self, term: StateStore, job: str) -> NoReturn:
         services = self._services.get_job(job)
-        await term.changed.wait_until(lambda: job in self._unloadable_jobs)
+        while not await term.changed.wait_until(
+            lambda: job in self._unloadable_jobs, _STANDBY_DELAY_SECONDS
+        ):
+            if not self._has_base_model(term.states[job]):
+                break  # The download may take minutes.
         view = await retry_until_available(
             lambda: services.blobs.load_view_without_model(term.states[job], None),
             _FAILED_CLAIM_DELAY_SECONDS,

@@ -1,4 +1,4 @@
-"""Serves a job's commands and its status while no replica supplies its model.
+"""Serves a job's commands and its status while the leader lacks its model.
 
 Changes of the roster and the credentials are commands of the default job, and a revocation must not
 wait for a model.
@@ -40,15 +40,20 @@ class StandbyDriver(Driver):
             raise UnavailableError(describe_missing_model(self._job))
         await super().execute_command(command, command_id, operator, key_fingerprint)
 
-    def list_problems(self, problems: Iterable[Problem]) -> tuple[Problem, ...]:
+    def list_problems(self, problems: Iterable[Problem], *, is_lost: bool) -> tuple[Problem, ...]:
         """Replace the causes of a stall, which stem from the missing events of the sites."""
         state = self.leader.view.state
+        cause, remedy = "the leader is still downloading", "wait, or restart the leader"
+        if is_lost:
+            cause = "no reachable replica has"
+            remedy = (
+                "start the replicas that hold it, or copy it from a backup with "
+                "`secagg coordinator copy-files`"
+            )
         problem = Problem(
             ProblemCode.VERSIONS_MISSING,
-            f"no reachable replica has the model{format_job_suffix(state.job)} that the next "
-            "round starts from",
-            "start the replicas that hold it, or copy it from a backup with "
-            "`secagg coordinator copy-files`",
+            f"{cause} the model{format_job_suffix(state.job)} that the next round starts from",
+            remedy,
             Verdict.WARNING if state.is_archived else Verdict.STALLED,
         )
         return problem, *(item for item in problems if item.severity is not Verdict.STALLED)
