@@ -1,7 +1,7 @@
 # PROM-95: One faulty site or replica can cost an attempt (open)
 
 - **Found by:** A review of the known issues, and the fault matrix of 0.4.0, in which 29 of 654 cases aborted an attempt or cut off a live site.
-- **Cause:** For corrupt report shares, the set of reporting sites is final before the committee decrypts them. The matrix's failures, all with `round_seconds=8`, have not been analyzed.
+- **Cause:** For corrupt report shares, the set of reporting sites is final before the committee decrypts them. The matrix's failures, all with `round_seconds=8`, are analyzed below.
 - **Test:** `test_sender_of_undecryptable_shares_costs_no_attempt`, an expected failure.
 
 ## A throttled follower in a round of 8 s
@@ -20,3 +20,31 @@ The report phase can then start after the upload deadline, where it used to abor
 
 A site now restores its reports from its own bundle, and withdraws if that fails; see [self-checks.md](self-checks.md). `test_site_that_finds_its_shares_corrupt_costs_no_attempt` shows it.
 A fault that its check repeats, such as a wrong shared secret, still costs an attempt. The tests of that abort, and the expected failure above, switch the check off.
+
+## The whole matrix at 11bf437a
+
+One run with seed 1 and `--jobs 5` on 10 cores of a machine whose other cores were busy: **640 of 654 cases passed.** All 14 failures have `round_seconds=8`, and none violates P1 to P5.
+
+| Failed cases of `minority_` | Cause | Change |
+| --- | --- | --- |
+| `3x8s-`: `pause-leader-publish`, `partition-leader-reveal`, `partition-follower-confirm` | A silent site was awaited in the upload's extension, so a later failover did not fit. | A site that has timed out leaves the time of a failover. |
+| `5x8s-kill-follower-upload` | All uploads had arrived, but an election in etcd delayed their checkpoints. | A staged upload gets the extension. |
+| `3x8s-wipe-leader-upload`; `5x8s-`: `kill-leader-upload`, `partition-leader-keys`, `partition-leader-shares`, `partition-follower-upload`, `wipe-leader-shares` | Dropouts and the failover left too little of the window, and the attempt aborted with up to 1.6 s left. | An attempt that the nodes have delayed waits once more, while the predicted publication fits. |
+| `5x8s-partition-leader-reveal`, `3x8s-rollback-follower-shares` | Dropouts and the failover together took more than 8 s. | None |
+| `3x8s-rollback-follower-keys`, `-upload` | A round without a fault took 6.7 and 7.8 s instead of 2. A lack of CPU time is inferred. | None |
+
+After those changes:
+
+| Run | Result |
+| --- | --- |
+| The 14 cases, one at a time | 14 passed |
+| All 120 cases with 8 s, `--jobs 5`, with saturated cores and 5 to 16% of steal time in one sample | **98 passed, against 106 before**: 56 of 60 with three replicas, 42 with five. In 10 failures, the first round took 8 s without any fault. |
+| Those 22 failures, `--jobs 3` | 22 passed |
+
+These runs had different loads, so they show neither a gain nor a loss. `tests/faults/test_leader_deadlines.py` shows each change on a simulated clock.
+
+## What remains
+
+- **The sum of the waits.** A silent site costs 3 s and a failover 1.5 to 4 s, so two silent sites and a failover can exceed 8 s. [PROM-21](bug-prom-21-short-rounds-and-busy-cpu.md) has the options.
+- **A throttled node.** All 124 degraded cases passed, but four with a throttle took 21.6 to 27.3 s, where a round without a fault takes about 2 s. No change was tried.
+- **A site that reaches only a degraded node** is still left out. No change was tried.
