@@ -7,3 +7,4 @@
 - **Trade-off:** The wide plan certainly delays or cuts off a slow site. The narrow one costs the 1% accuracy only if exactly the negative sites drop out, in the one round
   in which the tensor first becomes nonnegative. That case stays under WRONG-67.
 - **Test:** That test, and `test_slow_links_carry_the_further_bits_only_for_a_trained_nonnegative_tensor`.
+- **Later:** That exception missed a nonnegative initialization (PROM-126), so the flag, the exception and the second test are removed. `test_one_nonnegative_result_does_not_widen_a_sparse_embedding[0]` covers this case.

@@ -27,3 +27,4 @@
 - **Test:** `test_large_buffer_does_not_hide_an_outlier_in_a_statistic`.
 - **Open:** The cases of the proof (`…in_a_tensor_without_a_limit`), a frozen vector beside the statistic (`test_frozen_vector_does_not_hide_…`), and a size that only one or two sites have
   (`test_size_that_few_sites_have_is_limited`), whose public limit would disclose it. All are expected failures.
+- **Removed:** That size caused LOSS-119 and PROM-125, and missed the bug whenever a scalar bias shrank. The test above and `test_other_vector_does_not_hide_an_outlier_in_a_statistic`, which includes the frozen vector, are expected failures.

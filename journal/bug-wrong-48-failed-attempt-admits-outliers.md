@@ -46,3 +46,4 @@
 - **Tests:** `test_outliers_beside_large_sites_are_left_out`, and both tests of `test_outlier_retries.py` with their original workloads.
 - **Open:** Without a previous limit, these sizes are those of five healthy sites beside four nearly idle ones. A minority that grows in steps raises the previous limit as healthy sites would.
   The expected failures are `…are_left_out_in_a_cold_start` and `test_third_of_the_sample_is_left_out_at_11000_times_the_power_mean_of_the_others`.
+- **Removed:** That fix caused HANG-147 and PROM-124. The bug is open with or without a previous limit, and the tests above are expected failures wherever a large site is the median.

@@ -20,3 +20,5 @@ It replaces both guesses, for small tensors and for earlier rounds, and nothing 
 - **Cost:** One field element for each tensor. A tensor near zero that only some sites return as nonnegative takes about 80 bits. Other small tensors near zero save their 25 bits.
 - **Open:** An early plan precedes the flag. It uses the flags of earlier rounds, and its wider margins cover the rest if the links have time. Otherwise only an abort could give the bits, which is LOSS-112.
   `test_negative_dropout_leaves_the_relative_accuracy_under_an_early_plan[1]` is the expected failure.
+- **Removed:** Healthy sites do return sparse embeddings without a negative value (PROM-121, PROM-126); see [outlier-medians.md](outlier-medians.md). The first fix is back, with its cost and its open case.
+  The expected failures are `test_negative_value_of_a_dropout_leaves_the_relative_accuracy[large]` and both cases of the test under an early plan.

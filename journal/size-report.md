@@ -98,7 +98,7 @@ Two changes to the design:
 Two old cases change. A head's only trainer with 100,000 times the others' norm now needs `admitted_update_norm`. A buggy third beside diverse counts is left out from 10,000 times the median of all
 reporters, which is about twice that of the healthy ones.
 
-[outlier-medians.md](outlier-medians.md) later narrowed cases 1 and 3 below.
+[outlier-medians.md](outlier-medians.md) records a failed attempt to narrow cases 1 and 3 below.
 
 ### What no rule separates
 

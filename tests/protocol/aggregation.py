@@ -74,7 +74,6 @@ class Aggregation:
     """The version before the base, for server momentum."""
     slice_limits: dict | None = None
     """By position. Unless this is None, the narrow uploads have bit planes."""
-    previous_limits: dict = field(default_factory=dict)
 
     def __post_init__(self):
         size = len(self.results)
@@ -84,17 +83,13 @@ class Aggregation:
         self.membership = get_membership(size, max(3, -(-2 * size // 3)))
         self.policy = replace(self.membership.policy, **self.policy_changes)
         self.reporters = list(self.reporters or range(size))
-        admitted_norm = self.policy.admitted_update_norm or 0.0
-        create_report = functools.partial(create_size_report, admitted_norm=admitted_norm)
-        self.size_sum = self._sum_reports(create_report, self.reporters)
-        self.sizes = summarize_sizes(
-            self.size_sum, len(self.reporters), self.policy, previous_limits=self.previous_limits
-        )
+        self.size_sum = self._sum_reports(create_size_report, self.reporters)
+        self.sizes = summarize_sizes(self.size_sum, len(self.reporters), self.policy)
         self.outlier_errors = {}
         for position in self.reporters:
             try:
                 update = self.updates[position]
-                validate_sizes(self.base, update, self.sizes.limits, self.policy)
+                validate_sizes(self.base.tensors, update, self.sizes.limits, self.policy)
             except OutlierError as error:
                 self.outlier_errors[position] = error
         self.bound_set = [item for item in self.reporters if item not in self.outlier_errors]

@@ -27,8 +27,6 @@ class Federation:
     outliers: list = field(default_factory=list)
     version: object = None
     """These three describe the last version."""
-    previous_limits: dict = field(default_factory=dict)
-    """Those of the latest bound sum."""
 
     def publish_version(self, train, max_attempt_count=1):
         """`train(model, site_index)` returns a `TrainResult`. The version's accuracy is checked."""
@@ -53,13 +51,11 @@ class Federation:
             missed_floor_count=self.abort_reasons.count(AbortReason.MISSED_FLOOR),
             policy_changes={"min_changed_sites": 1} | self.policy_changes,
             seed=int(self.generator.integers(2**32)),
-            previous_limits=self.previous_limits,
         )
         self.outliers = sorted(sample[position] for position in run.outlier_errors)
         assert run.sizes.may_have_outliers or not self.outliers or self.policy_changes
         if len(run.bound_set) < run.policy.min_survivors:
             return AbortReason.TOO_FEW_SURVIVORS
-        self.previous_limits = run.sizes.limits
         live_count = len(run.bound_set) - self.generator.binomial(size, self.dropout_fraction)
         run.survivors = run.bound_set[: max(run.policy.min_survivors, live_count)]
         outcome = run.aggregate()

@@ -152,7 +152,7 @@ def test_headroom_follows_the_recent_variation_up_to_six_bits():
 )
 def test_limits_without_a_disputed_size_select_the_same_sites(size, first_ratio, second_ratio):
     current = create_round()
-    values = [measure_sizes(current.base, item)[size] for item in current.updates]
+    values = [measure_sizes(current.base.tensors, item)[size] for item in current.updates]
     first, second = first_ratio * values[2], second_ratio * values[2]
 
     disputed_size = find_disputed_size(

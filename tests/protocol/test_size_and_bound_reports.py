@@ -77,7 +77,6 @@ def test_bounds_exceed_the_exact_sums_by_at_most_the_private_factor(dtype, site_
         assert exact <= bounds.tensor_bounds[index] <= upper_bound
         assert bounds.nonnegative_flags[index] == (min(values) >= 0)
         assert bounds.changed_flags[index] == any(values)
-        assert bounds.partly_nonnegative_flags[index] == (max(values) > 0)
 
 
 @pytest.mark.parametrize("sample_size", SAMPLE_SIZES)

@@ -225,12 +225,10 @@ def create_reference_size_report():
         (norm, float_edges),
         (norm, float_edges),
         (norm / math.sqrt(6), float_edges),
-        (0, [*range(9), math.inf]),
     ):
         bin_index = sum(edge < size for edge in edges)
         counters += [int(index == bin_index) for index in range(len(edges))]
     counters += [0] * 97  # The site is not idle.
-    counters += [0, 1] + [0] * 8  # `bias` is unchanged, and therefore irregular.
     # bit_length(n) is 3, so an element holds 10 counters.
     return [
         sum(counter << 3 * lane for lane, counter in enumerate(counters[start : start + 10]))
@@ -246,8 +244,7 @@ def create_reference_bound_report():
         value += value // 2**16 // 2
         limb_count = math.ceil((fraction_bits + integer_bits + 66) / 28)
         elements += [value >> 28 * index & 2**28 - 1 for index in range(limb_count)]
-    flags = [any(values) and min(values) >= 0 for values, *_ in tensors]
-    flags += [min(values) < 0 for values, *_ in tensors] + [any(values) for values, *_ in tensors]
+    flags = [min(values) < 0 for values, *_ in tensors] + [any(values) for values, *_ in tensors]
     return elements + [flag * (1 + (FIELD_PRIME - 1) // 2) for flag in flags]
 
 

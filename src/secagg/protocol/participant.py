@@ -224,9 +224,8 @@ class Participant(MaskingSite):
         if context.policy.is_private:  # Its report says only that the site can upload.
             size_report = bound_report = np.empty(0, np.int64)
         else:
-            validate_sizes(base_model, update, NO_LIMITS, context.policy)
-            admitted_norm = context.policy.admitted_update_norm or 0.0
-            size_report = create_size_report(base_model, update, context.size, admitted_norm)
+            validate_sizes(base_model.tensors, update, NO_LIMITS, context.policy)
+            size_report = create_size_report(base_model, update, context.size)
             bound_report = create_bound_report(base_model, update, context.size)
         self._reported = _ReportedUpdate(base_model, update)
         bundle = create_report_bundle(
@@ -342,4 +341,4 @@ class Participant(MaskingSite):
     def _validate_limits(self, reported: _ReportedUpdate) -> None:
         if self._limits_request is not None:
             limits, policy = self._limits_request.limits, self.context.policy
-            validate_sizes(reported.base_model, reported.update, limits, policy)
+            validate_sizes(reported.base_model.tensors, reported.update, limits, policy)

@@ -12,7 +12,6 @@ from secagg.protocol.vector.forecast import (
     MARGIN_EXTENSIONS,
     Forecast,
     Margins,
-    anticipate_signs,
     find_plan_error,
     keep_precision,
 )
@@ -81,18 +80,6 @@ def plan_uploads(
         not is_early and len(narrow_positions) > 1 and upload_size >= MIN_PLANE_UPLOAD_BYTES
     )
     return create_plan(narrow_positions, has_planes=has_planes) if narrow_positions else plan
-
-
-def plan_measured_uploads(
-    view: StateView, run: RunView, presence: Presence, bounds: Bounds, positions: Sequence[int]
-) -> bytes:
-    """Allow for the signs of any survivors, unless only a guess makes an upload that wide."""
-    wide_bounds = anticipate_signs(bounds, run.base_model)
-    plan = plan_uploads(view, run, presence, run.sizes, wide_bounds, positions)
-    narrow_bounds = anticipate_signs(bounds, run.base_model, has_slow_links=True)
-    if narrow_bounds == wide_bounds or not any(decode(plan, Encoding).narrow_positions):
-        return plan
-    return plan_uploads(view, run, presence, run.sizes, narrow_bounds, positions)
 
 
 def plan_early_uploads(

@@ -47,9 +47,6 @@ class Bounds:
     """For each tensor, whether no site returned a negative value."""
     changed_flags: tuple[bool, ...]
     """For each of `Model.segments`, whether any site changed it."""
-    partly_nonnegative_flags: tuple[bool, ...] = ()
-    """For each tensor, whether any site changed it and returned no negative value. A prediction
-    has none."""
 
 
 def _get_factor_range(sample_size: int) -> int:
@@ -68,7 +65,7 @@ def _list_formats(base: Model, sample_size: int) -> list[tuple[int, int]]:
 
 def get_bound_report_length(base: Model, sample_size: int) -> int:
     limb_count = sum(count for _, count in _list_formats(base, sample_size))
-    return limb_count + 2 * len(base.tensors) + len(base.segments)
+    return limb_count + len(base.tensors) + len(base.segments)
 
 
 def create_bound_report(base: Model, update: Update, sample_size: int) -> Elements:
@@ -82,12 +79,7 @@ def create_bound_report(base: Model, update: Update, sample_size: int) -> Elemen
         value = weight * convert_to_fixed_point(magnitude, fraction_bits)
         value += draw_integer(value >> _NOISE_SHIFT)
         limbs += (value >> index * limb_bits & (1 << limb_bits) - 1 for index in range(limb_count))
-    negative_flags = [Signs.NEGATIVE in item for item in update.signs]
-    flags = [
-        magnitude > 0 and not is_negative
-        for magnitude, is_negative in zip(update.magnitudes, negative_flags, strict=True)
-    ]
-    flags += (*negative_flags, *list_changed_flags(base, update))
+    flags = [*(Signs.NEGATIVE in item for item in update.signs), *list_changed_flags(base, update)]
     # A set flag is a random nonzero element, so the sum hides how many sites have set it.
     blinded_flags = [(1 + draw_integer(FIELD_PRIME - 1)) * is_set for is_set in flags]
     return np.array(limbs + blinded_flags, dtype=np.int64)
@@ -106,12 +98,10 @@ def decode_bounds(total: Elements, base: Model, sample_size: int) -> Bounds:
     if sample_count < 1:
         raise ProtocolError(f"bound sum has sample_count={sample_count}, expected at least 1")
     max_factor = 1 + _get_factor_range(sample_size) / 2**_FACTOR_BITS
-    partly_flags = tuple(item != 0 for item in itertools.islice(elements, len(base.tensors)))
     return Bounds(
         sample_count,
         tuple(tensor_bounds),
         max_factor * (1 + 2.0**-_NOISE_SHIFT) * _MARGIN,
         tuple(item == 0 for item in itertools.islice(elements, len(base.tensors))),
         tuple(item != 0 for item in elements),
-        partly_flags,
     )

@@ -85,7 +85,7 @@ class Forecast(Document, frozen=True, kw_only=True):
     max_factor: float
     """As in `Bounds`."""
     nonnegative_tensors: bytes
-    """The tensors that a site of any bound sum changed and returned as nonnegative."""
+    """The tensors that were changed and nonnegative in any bound sum."""
     variation_bits: float
     """The largest recent change of a bound between two attempts, which widens both margins."""
     is_reliable: bool = True
@@ -122,7 +122,7 @@ class Forecast(Document, frozen=True, kw_only=True):
         return [index for index, bits in kept_bits.items() if bits < min_bits]
 
     def is_nonnegative(self, base: Model, index: int) -> bool:
-        """Whether a site has returned the tensor as nonnegative, and its average still is."""
+        """Whether all sites have returned the tensor as nonnegative, and its average still is."""
         is_flagged = self.codes[1 + index] != _UNCHANGED_CODE and self.nonnegative_flags[index]
         return bool(is_flagged) and base.min_values[index] >= 0
 
@@ -165,20 +165,18 @@ def _can_become_nonnegative(base: Model, index: int, max_change: float) -> bool:
     return base.min_values[index] + max_change >= 0
 
 
-def anticipate_signs(bounds: Bounds, base: Model, *, has_slow_links: bool = False) -> Bounds:
+def anticipate_signs(bounds: Bounds, base: Model, previous: Forecast | None) -> Bounds:
     """Flag the tensors whose negative values may all be those of sites that then drop out.
 
     The survivors' signs decide which accuracy a tensor needs. The flag can triple a tensor's bits,
-    so one site that returns zeros for ordinary weights must not set it. Slow links may be unable
-    to carry those bits, so beside them a large tensor must have been trained to be nonnegative.
+    so a large one gets it only if it has been nonnegative before.
     """
     flags, small_indexes = list(bounds.nonnegative_flags), select_small_tensors(base)
-    for index in itertools.compress(range(len(flags)), bounds.partly_nonnegative_flags):
-        if has_slow_links and index not in small_indexes:
-            flags[index] |= base.min_values[index] >= 0 and base.magnitude_ranges[index][1] > 0
-            continue
-        max_change = _DROPOUT_GROWTH * bounds.tensor_bounds[index] / bounds.sample_count
-        flags[index] |= _can_become_nonnegative(base, index, max_change)
+    for index, bound in enumerate(bounds.tensor_bounds):
+        max_change = _DROPOUT_GROWTH * bound / bounds.sample_count
+        flags[index] |= bool(previous and previous.is_nonnegative(base, index)) or (
+            index in small_indexes and _can_become_nonnegative(base, index, max_change)
+        )
     return replace_fields(bounds, nonnegative_flags=tuple(flags))
 
 
@@ -216,7 +214,7 @@ def create_forecast(
             int(differences.max()) / _CODES_PER_BIT, _VARIATION_DECAY * previous.variation_bits
         )
     codes[is_changed] = new_codes
-    nonnegative_flags = np.array(bounds.partly_nonnegative_flags, dtype=np.bool_)
+    nonnegative_flags = is_changed[1:] & np.array(bounds.nonnegative_flags, dtype=np.bool_)
     if previous is not None:
         nonnegative_flags |= previous.nonnegative_flags
     return Forecast(

@@ -435,7 +435,7 @@ class SiteCheck:
         try:
             async with contextlib.aclosing(client):
                 update = await client.produce_update(model, context)
-            validate_sizes(model, update, NO_LIMITS, policy)
+            validate_sizes(model.tensors, update, NO_LIMITS, policy)
         except OutlierError as error:
             remedy = "check the trainer and its records, or ask the authority to raise the limit"
             raise _CheckFailedError("training", error, remedy) from None

@@ -14,7 +14,7 @@ from secagg.protocol.rounds.plans import (
     awaits_rates,
     find_early_plan_error,
     get_forecast,
-    plan_measured_uploads,
+    plan_uploads,
 )
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.state import ClusterState
@@ -23,8 +23,7 @@ from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.sharing.field import Elements
 from secagg.protocol.sharing.reports import SumKind, restore_report_sum
 from secagg.protocol.vector.bound_report import decode_bounds
-from secagg.protocol.vector.forecast import create_forecast
-from secagg.protocol.vector.outliers import NO_LIMITS
+from secagg.protocol.vector.forecast import anticipate_signs, create_forecast
 from secagg.protocol.vector.size_report import find_disputed_size, summarize_sizes
 from secagg.protocol.wire import list_positions
 
@@ -104,12 +103,7 @@ class SumRevealPlanner(CommitteePlanner):
     def _commit_limits(self, view: StateView, total: Elements, now: float) -> Proposal:
         run, state = self.collection.view, view.state
         policy, reporter_count = run.context.policy, int(run.reporters.sum())
-        previous_limits = (
-            previous.sizes.limits if (previous := get_forecast(view, run)) else NO_LIMITS
-        )
-        sizes = summarize_sizes(
-            total, reporter_count, policy, state.retry.opened_limits, previous_limits
-        )
+        sizes = summarize_sizes(total, reporter_count, policy, state.retry.opened_limits)
         size = None
         if run.is_early:
             size = find_disputed_size(total, reporter_count, policy, sizes.limits, run.limits)
@@ -135,7 +129,8 @@ class SumRevealPlanner(CommitteePlanner):
         state = replace(view.state, forecast=forecast)
         if not run.is_early:
             positions = list_positions(run.uploaders)
-            plan = plan_measured_uploads(view, run, presence, bounds, positions)
+            bounds = anticipate_signs(bounds, run.base_model, get_forecast(view, run))
+            plan = plan_uploads(view, run, presence, run.sizes, bounds, positions)
             return transitions.commit_plan(state, run, plan, now)
         if error is not None:
             return self._abort_for_mismatch(state, error, now)
