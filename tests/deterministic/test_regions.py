@@ -1,5 +1,7 @@
 """Three regions, each with one replica and a third of the sites. The leader's region is lost."""
 
+import asyncio
+
 import pytest
 
 from secagg.coordinator import blob_pull
@@ -111,3 +113,19 @@ def test_hung_trainer_leaves_time_to_publish_between_distant_replicas(base_versi
         world.wait_for_version(base_version + 1, 2 * round_seconds)
 
     assert len(world.checker.attempts) == base_version + 1
+
+
+def test_one_distant_replica_takes_no_time_from_a_long_trainer():
+    async def train_long(result):
+        await asyncio.sleep(46)
+        return result
+
+    with open_world(0, Layout(round_seconds=60)) as world:
+        world.nodes[2].latency = 0.1
+        world.wait_for_version(2, 120)
+        assert world.leader is not world.nodes[2]
+        world.workload.bugs_by_site[0] = train_long
+
+        world.wait_for_version(4, 150)
+
+    assert [record.survivor_count for record in world.checker.attempts] == [4] * 4

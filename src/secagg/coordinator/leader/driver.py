@@ -395,12 +395,16 @@ class Driver:
         seconds_left = attempt.deadline - self._get_time()
         return seconds_left if seconds_left > 0 else None
 
-    async def _run_planner(self) -> Proposal | UnmaskJob | None:
+    def _get_majority_round_trip_seconds(self) -> float:
+        """A commit awaits only the nearest replicas that complete a majority with this one."""
         peers = self._services.peers
-        self.leader.scheduler.round_trip_seconds = max(
-            (peers.distances.get_round_trip_seconds(node.name) for node in peers.connected_nodes),
-            default=0.0,
-        )
+        names = {node.name for node in peers.connected_nodes} - {peers.config.name}
+        names &= {node.name for node in peers.config.replicas}
+        durations = sorted(map(peers.distances.get_round_trip_seconds, names))
+        return max(durations[: len(peers.config.replicas) // 2], default=0.0)
+
+    async def _run_planner(self) -> Proposal | UnmaskJob | None:
+        self.leader.scheduler.round_trip_seconds = self._get_majority_round_trip_seconds()
         if self._may_compute_long():
             # Only this task modifies the leader, and it waits for the thread.
             return await asyncio.to_thread(self.leader.plan_step, self._get_time())

@@ -97,7 +97,7 @@ def get_extra_reserve_seconds(
 ) -> float:
     """Return how much earlier than in its settings the open or next upload window ends.
 
-    `round_trip_seconds` is from the leader to the farthest replica, or 0 within one region.
+    `round_trip_seconds` is from the leader to its nearest majority, or 0 within one region.
     """
     if state.attempt is not None:
         return state.attempt.extra_reserve_seconds

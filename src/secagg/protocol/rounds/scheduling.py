@@ -180,7 +180,7 @@ class Scheduler:
         self.prefetch_seconds = 0.0
         """While the opening waits long for slow links, the others' downloads spread over this."""
         self.round_trip_seconds = 0.0
-        """To the farthest replica, or 0 within one region. The caller keeps it current."""
+        """To the nearest majority, or 0 within one region. The caller keeps it current."""
         self._presence, self._generator = presence, generator
         self._due_since: float | None = None
         self._attempt_count = 0
