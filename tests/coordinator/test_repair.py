@@ -43,6 +43,7 @@ class Replica:
         state = self.services.follower.state
         _, state.roster, state.renewals, base = self.state_blobs
         state.signed_base, state.attempt = SimpleNamespace(model=base, frozen=None), None
+        state.open_tasks, self.services.is_read_only = (), False
         self.services.catalog.list_rosters = mock.AsyncMock(return_value=self.state_blobs[:2])
         self.services.blobs._fetch = self._fetch_blob
         self.services.blobs.fetch_batch = mock.AsyncMock(side_effect=lambda blobs: blobs)

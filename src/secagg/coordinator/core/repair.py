@@ -17,6 +17,7 @@ from secagg.coordinator.core.scrub import BlobScrubber
 from secagg.coordinator.http import create_response
 from secagg.coordinator.models import ModelReader
 from secagg.coordinator.services import NodeServices
+from secagg.coordinator.tasks.checkpoint_repair import CheckpointRepairer
 from secagg.errors import SecaggError, UnavailableError
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.manifest import Manifest
@@ -97,6 +98,7 @@ class BlobRepairer:
         self._models = ModelReader(services)
         self._compactor = ModelCompactor(services, self._models)
         self._scanner = PresenceScanner(self._local, self._list_expected_blobs)
+        self._checkpoints = CheckpointRepairer(services)
         self._next_version = 0
         self._versions_by_attempt: dict[int, list[int]] = {}
         """The versions that have a blob in the directory of each attempt."""
@@ -118,6 +120,7 @@ class BlobRepairer:
         await self._follower.changed.wait_until(lambda: self._follower.state)
         await run_until_first_raises(
             self._repair_forever(),
+            self._checkpoints.run(),
             *([self._compactor.run()] if len(self._services.config.replicas) > 1 else []),
             repeat_forever(self._retry_incomplete_versions, _RETRY_INTERVAL_SECONDS),
             repeat_forever(
@@ -151,6 +154,7 @@ class BlobRepairer:
     async def _run_repair_pass(self) -> None:
         self._pass_started_at = self._pass_started_at or get_monotonic_time()
         if not self._has_caught_up:
+            await self._checkpoints.fetch_missing_blobs()
             await self._repair_state_blobs()
         async for page in self._services.catalog.iterate_manifest_pages(
             self._next_version, self._get_head_version()
@@ -206,6 +210,7 @@ class BlobRepairer:
             checked_version_count=min(absent_versions, default=self._next_version),
             missing_files=(
                 *self._missing_files,
+                *self._checkpoints.list_missing_files(),
                 *(f"ledger entry {item}" for item in sorted(self._damaged_entry_ids)[:3]),
             ),
             record_error=self._record_error,
