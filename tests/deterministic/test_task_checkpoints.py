@@ -1,5 +1,7 @@
 """A successor resumes a task's attempt from its checkpoint."""
 
+import asyncio
+
 import pytest
 
 from secagg.administration.control.tasks import cancel_task
@@ -19,10 +21,10 @@ from tests.deterministic.test_tasks import (
 )
 
 
-def list_checkpoint_paths(world):
+def list_checkpoint_paths(world, nodes=None):
     return [
         path
-        for node in world.nodes
+        for node in nodes or world.nodes
         for path in (node.directory.blob_directory / str(FILE_ATTEMPT)).glob("*")
         if not path.suffix
     ]
@@ -57,6 +59,42 @@ def test_site_may_leave_after_its_receipt_while_others_still_upload(fault, monke
 
         assert world.check_result(world.wait_for_record(request)) == ALL_SITES
         assert len(runs) == 1
+
+
+@pytest.mark.parametrize("is_disk_replaced", [False, True])
+def test_follower_fetches_the_checkpoint_that_it_has_lost(is_disk_replaced, monkeypatch):
+    async def delay_one_upload(duty):
+        await asyncio.sleep(60 if get_process_loop().machine is world.sites[0] else 0)
+
+    monkeypatch.setattr(TaskDuty, "wait_for_idle_uplink", delay_one_upload)
+    with open_running_world() as world:
+        allow_round_failures(world)
+        world.submit_task()
+        world.run_for(3)
+        follower = next(node for node in world.nodes if node is not world.leader)
+        paths = set(list_checkpoint_paths(world, [follower]))
+        assert len(paths) == 2
+
+        if is_disk_replaced:
+            faults.replace_disk(world, follower, 1.0)
+        else:
+            for path in paths:
+                path.unlink()
+
+        assert not list_checkpoint_paths(world, [follower])
+        assert world.run_for(10, lambda: set(list_checkpoint_paths(world, [follower])) == paths)
+
+
+def test_replica_that_missed_the_end_of_a_task_deletes_its_checkpoint():
+    with open_running_world() as world:
+        allow_round_failures(world)
+        follower = next(node for node in world.nodes if node is not world.leader)
+        inject_once(world, Confirmation, lambda: faults.crash(world, follower, 15))
+
+        world.run_task()
+
+        assert list_checkpoint_paths(world, [follower])
+        assert world.run_for(50, lambda: not list_checkpoint_paths(world))
 
 
 def test_frozen_attempt_survives_a_power_loss_of_all_nodes_and_leaves_no_file():

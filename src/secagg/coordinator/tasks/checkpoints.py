@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -15,7 +16,7 @@ from secagg.concurrency import (
 from secagg.coordinator.replication import BlobReplicator
 from secagg.protocol.privacy.spending import SpendingRecord
 from secagg.protocol.tasks.checkpoint import Abort, AttemptSetup, TaskCheckpoint, TaskProgress
-from secagg.protocol.tasks.request import OpenTask, create_file_ref
+from secagg.protocol.tasks.request import TASK_ID_BYTES, OpenTask, create_file_ref
 from secagg.protocol.wire import BlobRef, decode, encode
 
 logger = logging.getLogger(__name__)
@@ -27,6 +28,17 @@ _INTERVAL_FACTOR = 9
 """Times the duration of the previous checkpoint, during which no upload advanced."""
 _RETRY_SECONDS = 0.5
 _MIN_LOAD_TIMEOUT_SECONDS = 120.0
+_FILE_PREFIX = b"secagg/5/task-checkpoint\0"
+"""A blob holds this, the task's ID and the encoded document."""
+_HEADER_BYTES = len(_FILE_PREFIX) + TASK_ID_BYTES
+
+
+def read_checkpoint_task_id(path: Path) -> bytes | None:
+    """Return None if the file is no checkpoint."""
+    with path.open("rb") as file:
+        header = file.read(_HEADER_BYTES)
+    is_checkpoint = len(header) == _HEADER_BYTES and header.startswith(_FILE_PREFIX)
+    return header[-TASK_ID_BYTES:] if is_checkpoint else None
 
 
 class CheckpointStore:
@@ -85,9 +97,10 @@ class CheckpointStore:
         return TaskCheckpoint(progress, None)
 
     async def _load_blob(self, blob: BlobRef) -> memoryview:
-        return await retry_until_available(
+        data = await retry_until_available(
             lambda: self._blobs.load_despite_disk_errors(blob), _RETRY_SECONDS
         )
+        return data[_HEADER_BYTES:]
 
     async def commit_checkpoint(
         self,
@@ -116,7 +129,8 @@ class CheckpointStore:
             )
 
     async def _store_document(self, document: AttemptSetup | TaskProgress) -> BlobRef:
-        data = await asyncio.to_thread(encode, document)
+        header = _FILE_PREFIX + self._open_task.task_id
+        data = await asyncio.to_thread(lambda: header + encode(document))
         blob = await asyncio.to_thread(create_file_ref, data)
         await retry_until_available(
             lambda: self._blobs.store_on_majority(blob, data, copy_to_all=True), _RETRY_SECONDS
