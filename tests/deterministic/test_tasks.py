@@ -14,7 +14,7 @@ from secagg.administration.queries.tasks import list_task_records
 from secagg.concurrency import get_core_count
 from secagg.protocol.membership import sign_document
 from secagg.protocol.messages import Confirmation, KeysAnswer, RevealAnswer, SharesAnswer
-from secagg.protocol.tasks.messages import LayoutAnswer, PartAnswer, TaskAcceptance
+from secagg.protocol.tasks.messages import LayoutAnswer, PartAnswer, TaskAcceptance, TaskInvitation
 from secagg.protocol.tasks.participant import TaskParticipant
 from secagg.protocol.tasks.records import TaskExclusion
 from secagg.protocol.wire import unpack_indexes
@@ -210,6 +210,35 @@ def test_policy_schedules_one_evaluation_of_every_second_version():
 
         assert [record.request.models[0].version for record in records] == [2, 4]
         assert [len(world.check_result(record)) for record in records] == [6, 6]
+
+
+def test_sites_repeat_an_open_evaluation_that_a_later_policy_reopens(monkeypatch):
+    """After a recovery, the invitation has the same task ID and the new incarnation's policy."""
+    later_policies = []
+
+    def schedule_evaluations(authority, state):
+        state = form_groups(authority, state).state
+        policy = replace(state.policy, serial=state.policy.serial + 1, evaluate_every=2)
+        later_policy = replace(policy, serial=policy.serial + 1)
+        later_policies.append(sign_document(authority.signing_key, later_policy))
+        return Decision(replace(state, signed_policy=sign_document(authority.signing_key, policy)))
+
+    with open_running_world() as world:
+        allow_round_failures(world)
+        world.seconds_by_site = dict.fromkeys(ALL_SITES, 10.0)
+        commit(world, schedule_evaluations)
+        assert world.run_for(60, lambda: world.call_counts)
+        world.run_for(1)
+        [open_task] = world.checker.state.open_tasks
+        world.call_counts.clear()
+        monkeypatch.setattr(
+            "secagg.coordinator.tasks.driver.TaskInvitation",
+            lambda task: TaskInvitation(replace(task, signed_policy=later_policies[-1])),
+        )
+
+        faults.crash(world, world.leader, 2.0)
+
+        assert len(world.check_result(world.wait_for_record(open_task.task.request))) == 6
 
 
 def test_checker_detects_a_site_that_masks_its_values_twice(monkeypatch):

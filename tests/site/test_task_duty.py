@@ -338,6 +338,23 @@ def test_policy_authorizes_each_due_version_once_and_in_order(site):
     assert isinstance(site.start_duty(site.schedule_task(2, {"serial": 1})), LayoutAnswer)
 
 
+def test_only_a_later_policy_supersedes_an_accepted_evaluation(site):
+    site.start_duty(task := site.schedule_task(2, {"serial": 5}))
+    later_task = site.schedule_task(2, {"serial": 6})
+
+    assert site.duty.is_superseded_by(later_task)
+    for other_task in (
+        task,
+        site.schedule_task(2, {"serial": 5}, timeout_seconds=161.0),
+        site.schedule_task(2, {"serial": 4}),
+        site.schedule_task(4, {"serial": 6}),
+        site.schedule_task(2, {"serial": 6}, accepts_disclosure=True),
+        replace(later_task, signed_policy=later_task.signed_policy[:-1]),
+        sign_request(site.signing_key, later_task.request),
+    ):
+        assert not site.duty.is_superseded_by(other_task)
+
+
 def test_policy_authorizes_nothing_else(site):
     [model] = site.schedule_task(2).request.models
     crafted = (replace(model, model=create_blob_ref(2, b"crafted")),)

@@ -97,7 +97,9 @@ class TaskAgent:
                 )
 
         try:
-            await run_until_first_returns(follow_announcements(), client.answer_requests())
+            await run_until_first_returns(
+                follow_announcements(), client.answer_requests(), client.is_superseded.wait()
+            )
         except Exception:  # A task's defect must not end the site's training.
             logger.exception("task %s failed", task_id.hex())
             await changed.wait_until(lambda: not is_open())
@@ -117,6 +119,8 @@ class _TaskClient:
             asyncio.Queue(_MAX_QUEUED_REQUESTS)
         )
         self._has_request = Notifier()
+        self.is_superseded = asyncio.Event()
+        """It ends the runner, and the agent then starts another for the same task ID."""
         self._should_delay = True
         """A new task and a lost leader each make all sites connect at once."""
 
@@ -162,6 +166,8 @@ class _TaskClient:
                 while (frame := await websocket.receive()).type is aiohttp.WSMsgType.BINARY:
                     request = decode_message(frame.data, LeaderMessage, endpoint.name)
                     if isinstance(request, TaskInvitation):
+                        if self._duty.is_superseded_by(request.task):
+                            return self.is_superseded.set()
                         # A new leader must hear of the site while its function still runs.
                         await _send_answer(websocket, await self._duty.answer_request(request))
                     else:

@@ -121,6 +121,20 @@ class TaskDuty:
     def name(self) -> str:
         return self._task.request.name if self._task else self.task_id.hex()
 
+    def is_superseded_by(self, task: AuthorizedTask) -> bool:
+        """Whether `task` is this scheduled evaluation under a later policy, as after a recovery."""
+        if self._task is None or task == self._task or not self._task.signed_policy:
+            return False
+        authority_key, job = self._config.authority_key, self._task.request.job
+        try:
+            return (
+                verify_task(authority_key, task).task_id == self.task_id
+                and verify_policy(authority_key, task.signed_policy, job).serial
+                > verify_policy(authority_key, self._task.signed_policy, job).serial
+            )
+        except ProtocolError:
+            return False
+
     async def answer_request(self, request: LeaderMessage) -> TaskAnswer | None:
         """A withdrawal is final, and answers every later request."""
         if self._withdrawal is None:
