@@ -6,3 +6,4 @@
 - **Fix:** Both reserves use the round trip to the nearest majority of the connected replicas.
 - **Cost:** If the near follower fails during an attempt that also awaits a hung trainer, that attempt has no reserve for the distance, as in 0.4.0.
 - **Test:** `test_one_distant_replica_takes_no_time_from_a_long_trainer`.
+- **The same cause:** The first attempt's reserve made a slow site miss version 1 beside a replica 280 ms away. That case passes too.

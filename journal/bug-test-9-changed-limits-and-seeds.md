@@ -17,3 +17,10 @@ Found by a review of the tests' history.
   Both cannot hold, and counting a live site comes first. See [download-pacing.md](download-pacing.md).
 - **The retries.** Each new set differs from the opened ones by up to a quarter of the sample, so that a large site is likely to be covered (SEC-9). That uses up the sites that all sets share.
   With a difference of only 3 sites, all 20 seeds have a set in all 8 retries. That would buy availability with privacy, so it was not kept. The round still publishes once an opened set's sites are back.
+
+## The independent check
+
+- K85's expected failure had one seed instead of three. It has three again.
+- `test_schedules_keep_every_promise` had been allowed a further version after its faults, and then passed with rebuilds disabled during them. It has its original form again.
+- K89's test is an expected failure for any seed that defers. That stays, because the world's generator also draws the training times, so the seeds that defer change with any
+  message. A deferral fails the test unless another trainer was longer than the slow site's and than 24 s.

@@ -12,7 +12,7 @@ from tests.deterministic import faults
 from tests.deterministic.environment import get_process_loop
 from tests.deterministic.federation import Layout
 from tests.deterministic.job_world import JobWorld
-from tests.deterministic.schedules import KINDS, inject_fault, run_schedule, select_node
+from tests.deterministic.schedules import inject_fault, run_schedule, select_node
 from tests.deterministic.world import open_world
 
 
@@ -33,17 +33,7 @@ def rebuild(monkeypatch):
 
 @pytest.mark.parametrize("kind", ["minority", "mixed", "rival_leader"])
 @pytest.mark.parametrize("seed", range(4))
-def test_schedules_keep_every_promise(monkeypatch, rebuild, kind, seed):
-    run_faults, layout_changes = KINDS[kind]
-
-    def run_until_rebuild(world):
-        """A fault can break the pulls of a schedule's only version, which is then sent whole."""
-        run_faults(world)
-        if not rebuild.called:
-            world.wait_for_version(world.checker.head_version + 1, world.layout.round_seconds)
-
-    monkeypatch.setitem(KINDS, kind, (run_until_rebuild, layout_changes))
-
+def test_schedules_keep_every_promise(rebuild, kind, seed):
     world = run_schedule(kind, seed)
 
     assert world.checker.head_version >= 1

@@ -161,8 +161,9 @@ def test_whole_models_without_a_prefetch_delay_no_report(seed):
 
 
 @pytest.mark.xfail(strict=True, reason="TEST-9: the wait of a site that never trained is bounded")
-def test_whole_models_without_a_prefetch_have_a_low_peak():
-    sites = create_sites()
+@pytest.mark.parametrize("seed", range(3))
+def test_whole_models_without_a_prefetch_have_a_low_peak(seed):
+    sites = create_sites(seed)
     for site in sites:
         site.holds_model = site.has_trained or site.rate <= SLOW_RATE
 
