@@ -42,13 +42,16 @@ DTYPE_NAMES = {
 """NumPy's name of each supported safetensors dtype."""
 
 
-def _import_ml_dtypes() -> Any:
-    """The import takes as long as all others together, so only bfloat16 models pay for it."""
+def import_ml_dtypes() -> Any:
+    """The import takes as long as all others together, so commands pay only for bfloat16 models.
+
+    It holds the GIL, so a site calls this before it connects and owes heartbeats.
+    """
     return importlib.import_module("ml_dtypes")
 
 
 def _create_dtype(name: str) -> np.dtype[Any]:
-    dtype: np.dtype[Any] = np.dtype(_import_ml_dtypes().bfloat16 if name == "bfloat16" else name)
+    dtype: np.dtype[Any] = np.dtype(import_ml_dtypes().bfloat16 if name == "bfloat16" else name)
     return dtype
 
 
@@ -69,7 +72,7 @@ class Tensor:
 
     @property
     def float_limits(self) -> np.finfo[Any]:
-        get_limits = np.finfo if self.dtype.kind == "f" else _import_ml_dtypes().finfo
+        get_limits = np.finfo if self.dtype.kind == "f" else import_ml_dtypes().finfo
         limits: np.finfo[Any] = get_limits(self.dtype)
         return limits
 

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapp
 from secagg.concurrency import run_in_thread_to_completion, run_until_first_returns
 from secagg.configuration import ClientDirectory
 from secagg.core_dumps import disable_core_dumps
+from secagg.protocol.vector.model import import_ml_dtypes
 from secagg.site.agent import SiteAgent
 from secagg.site.job_agent import SiteJob
 from secagg.site.options import SiteOptions
@@ -44,6 +45,7 @@ async def run_agent(
 ) -> None:
     """`trainers` are by job. `function_commands` start the tasks and the evaluators."""
     configure_allocator()
+    import_ml_dtypes()
     functions = SiteFunctions(directory, function_commands)
     get_store = functools.cache(lambda job: StateStore(directory.get_job_directory(job).absolute()))
     agent = SiteAgent(
