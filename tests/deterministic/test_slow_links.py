@@ -156,7 +156,7 @@ def test_slow_link_of_the_main_job_is_counted_in_consecutive_rounds(link_mbps):
     with open_slow_world() as (world, site):
         world.checker.is_exclusion_allowed = True
         site.set_link_rate(window_bits * LAYOUT.parameter_count / 8 / 54)
-        world.wait_for_version(3, 4 * LAYOUT.round_seconds)
+        world.wait_for_version(4, 5 * LAYOUT.round_seconds)
 
     for record in world.checker.attempts[1:]:
         if record.exclusions:

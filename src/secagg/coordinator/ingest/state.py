@@ -398,23 +398,27 @@ class IngestState:
         """Return the bytes that sites could not send again by `expected_end`, least slack first.
 
         A narrow upload is mirrored whole: the round waits for its link, whose rate may vary.
+        A short upload is mirrored only as far as its repetition would miss the upload deadline.
         An empty range asks the mirror node for the size of its copy. The last byte is never
         mirrored, so that the copy is not added there too.
         """
         settings, deadline = self._settings, self.run.attempt.upload_deadline
         # A loss is noticed up to the liveness timeout late, and the next plan is a heartbeat away.
-        repeat_deadline = min(expected_end, deadline - settings.liveness_timeout_seconds)
-        seconds_left = repeat_deadline - now - settings.heartbeat_seconds
+        repeat_deadline = deadline - settings.liveness_timeout_seconds
         ranges = []
         for upload in self.iterate_uploads(Stage.RECEIVING, *_WHOLE_STAGES):
             repeat = (upload.size, upload.link.rate)
-            if get_transfer_seconds(repeat) < settings.liveness_timeout_seconds or (
-                is_congested and not is_slow(deadline - now, repeat)
+            repeat_seconds = get_transfer_seconds(repeat)
+            is_short = repeat_seconds < settings.liveness_timeout_seconds
+            if repeat_seconds < settings.heartbeat_seconds or (
+                is_congested and (is_short or not is_slow(deadline - now, repeat))
             ):
                 continue
+            end = repeat_deadline if is_short else min(expected_end, repeat_deadline)
+            is_whole = not is_short and self.run.upload_format.is_narrow(upload.slot)
             start = upload.mirrored_size or 0
             slack_seconds = get_slack_seconds(
-                0.0 if self.run.upload_format.is_narrow(upload.slot) else seconds_left,
+                0.0 if is_whole else end - now - settings.heartbeat_seconds,
                 (upload.size - start, upload.link.rate),
             )
             stop = start + math.ceil(-slack_seconds * upload.link.rate)

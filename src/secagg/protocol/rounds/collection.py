@@ -63,6 +63,8 @@ class PhaseCollection:
         self.extended_deadline = view.attempt.get_extended_deadline(started_at)
         self.common_upload_deadline = self._select_common_upload_deadline()
         """The result of `get_upload_deadline` for every site that no failover has delayed."""
+        self.failover_deadline = self.extended_deadline
+        """For a site whose failover needs more than the extension. The upload phase sets it."""
         self.expected_upload_end = view.attempt.upload_deadline
         """When the last awaited upload ends at the measured rates, in the upload phase."""
 
@@ -99,9 +101,14 @@ class PhaseCollection:
         delayed in this attempt, and to an upload that awaits only its checkpoint. It goes to every
         site if the wait for trainers has delayed the uploads, or if closing at that deadline would
         abort the attempt. A site that has timed out then gets only the part that leaves time for a
-        failover during the publication.
+        failover during the publication. A failover gets `failover_deadline` if it lasts into that
+        half, or if the wait for trainers has spent it.
         """
         attempt, index = self.view.attempt, self.view.context.sample[position]
+        is_extended = self.view.state.has_extended_uploads
+        since = attempt.opened_at if is_extended else attempt.upload_deadline
+        if self._presence.was_failing_over(index, since):
+            return max(self.extended_deadline, self.failover_deadline)
         if self._presence.was_failing_over(index, attempt.opened_at):
             return self.extended_deadline
         if self.has_sent_upload(position):

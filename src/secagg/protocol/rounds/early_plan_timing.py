@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable, Mapping
 from functools import cached_property
 
 from secagg.protocol.rounds.pacing import get_transfer_seconds
+from secagg.protocol.rounds.publication_reserve import get_planned_upload_deadline
 from secagg.protocol.rounds.report_timing import RATE_MARGIN, ReportTiming
 from secagg.protocol.vector.encoding import UploadFormat
 
@@ -56,13 +57,16 @@ class EarlyPlanTiming:
         return [item for item in self.reporters if self._can_end_early(estimate_seconds(item))]
 
     def _is_too_late(self, report_times: Iterable[tuple[int, float]]) -> bool:
-        """Whether a measured plan after these reports would cut off a site that has reported."""
+        """Whether a measured plan after these reports would leave no time for a failover."""
         timing = self.timing
         times = [min(time, timing.get_site_deadline(position)) for position, time in report_times]
         if not times:
             return False
         later = dataclasses.replace(timing, now=max(timing.now, *times))
-        deadline = timing.run.attempt.extended_upload_deadline
+        attempt = timing.run.attempt
+        deadline = get_planned_upload_deadline(attempt)
+        if timing.now >= attempt.upload_deadline - timing.view.pacing.small_sum_seconds / 2:
+            deadline = attempt.extended_upload_deadline  # An early plan no longer gains that time.
         return bool(later.list_late_uploads(self._viable_reporters, deadline))
 
     def _predict_report_time(self, position: int, factor: float = 1.0) -> float:

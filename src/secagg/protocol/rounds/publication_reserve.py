@@ -35,6 +35,12 @@ _MAX_REPORT_RESERVE_FRACTION = 1 / 2
 _SMALL_SUM_PHASES = (*SUM_CONFIRM_PHASES.values(), *SUM_REVEAL_PHASES.values())
 _FAILOVER_SLOWDOWN = 2.0
 """Of the phases after the last report, while the remaining replicas carry the whole load."""
+_MIN_PUBLICATION_SECONDS = 1.6
+"""Kept for a publication after a failover, however short the measured ones were."""
+_MIN_MOVE_SECONDS, _MOVE_HEARTBEATS = 3.0, 3
+"""From a node's failure until its sites upload to another, with the election of a leader."""
+_MAX_SHORTFALL_FRACTION = 1 / 3
+"""Of the reserve. More would shorten the wait for trainers even if all uploads are instant."""
 
 
 def record_publication(state: ClusterState, run: Run, now: float) -> ClusterState:
@@ -90,6 +96,37 @@ def get_latest_freeze_time(state: ClusterState, attempt: Attempt, sample_size: i
     seconds = _RESERVE_FACTOR / 2 * _predict_publication_seconds(state, sample_size)
     latest_time = attempt.get_extended_deadline(attempt.extended_upload_deadline)
     return min(latest_time, attempt.deadline - seconds)
+
+
+def get_failover_deadline(state: ClusterState, attempt: Attempt, sample_size: int) -> float:
+    """Return until when an upload that a failover has delayed may use the reserve.
+
+    The wait for trainers may have spent the first half, and the second is kept for this failover.
+    """
+    seconds = _RESERVE_FACTOR * _predict_publication_seconds(state, sample_size)
+    return attempt.deadline - max(seconds, _get_min_publication_seconds(attempt.settings))
+
+
+def _get_min_publication_seconds(settings: Settings) -> float:
+    return max(_MIN_PUBLICATION_SECONDS, settings.heartbeat_seconds)
+
+
+def get_planned_upload_deadline(attempt: Attempt) -> float:
+    """Return by when uploads should end so that a failover and the publication still fit.
+
+    That is `extended_upload_deadline`, and up to 2 s earlier if `round_seconds` is below 320.
+    """
+    settings = attempt.settings
+    reserve_seconds = settings.round_seconds - settings.upload_window_seconds
+    failover_seconds = (
+        max(_MIN_MOVE_SECONDS, _MOVE_HEARTBEATS * settings.heartbeat_seconds)
+        + settings.heartbeat_seconds  # The bytes that the mirror lacks are sent again.
+        + _get_min_publication_seconds(settings)
+    )
+    shortfall_seconds = min(
+        failover_seconds - reserve_seconds / 2, _MAX_SHORTFALL_FRACTION * reserve_seconds
+    )
+    return attempt.extended_upload_deadline - max(0.0, shortfall_seconds)
 
 
 def get_extra_reserve_seconds(

@@ -17,6 +17,7 @@ from secagg.protocol.rounds.pacing import (
     get_transfer_seconds,
 )
 from secagg.protocol.rounds.presence import Presence
+from secagg.protocol.rounds.publication_reserve import get_planned_upload_deadline
 from secagg.protocol.rounds.view import RunView, StateView
 
 _UPLOAD_RESERVE_FACTOR = 1.25
@@ -71,6 +72,26 @@ class ReportTiming:
         min_reserve_seconds = 0.0 if attempt.may_plan_early else self.view.pacing.small_sum_seconds
         reserve_seconds = max(min_reserve_seconds, self._estimate_upload_seconds(report))
         return attempt.upload_deadline - reserve_seconds
+
+    def limit_site_deadline(self, site_deadline: float, reporters: Collection[int]) -> float:
+        """Advance `site_deadline` if the uploads after it would leave no time for a failover.
+
+        It stays if it makes them late anyway, because an early plan or a deferral then follows.
+        A trainer that keeps the deadline of its `KeysRequest` is never affected.
+        """
+        attempt = self.run.attempt
+        deadline = get_planned_upload_deadline(attempt)
+        if self.now < site_deadline - (attempt.extended_upload_deadline - deadline):
+            return site_deadline  # This spares the estimates of all reporters in most steps.
+        seconds = max([self.queue_seconds, *map(self.estimate_upload_seconds, reporters)])
+        later = dataclasses.replace(self, now=site_deadline)
+        if not later.ends_in_time(seconds, attempt.extended_upload_deadline):
+            return site_deadline
+        latest_time = deadline - attempt.settings.heartbeat_seconds - RATE_MARGIN * seconds
+        if attempt.may_plan_early:
+            small_sum_seconds = self.view.pacing.small_sum_seconds
+            latest_time = max(latest_time, attempt.upload_deadline - small_sum_seconds)
+        return min(site_deadline, latest_time)
 
     def get_download_seconds(self, position: int) -> float | None:
         """Return how long the site's download will still take, or None if it has none."""

@@ -147,6 +147,8 @@ class ReportPlanner(PhasePlanner):
                 site_deadline += (
                     self.collection.get_upload_deadline(position) - attempt.upload_deadline
                 )
+            else:
+                site_deadline = timing.limit_site_deadline(site_deadline, self.collection.answers)
             deadline = max(deadline, site_deadline)
         # A failover loses the reports that were collected, so their sites may repeat them late.
         return now < deadline or (

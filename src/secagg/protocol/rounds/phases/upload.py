@@ -6,7 +6,7 @@ from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.floor_margin import list_late_uploads, reduce_costly_margin
 from secagg.protocol.rounds.phases.planner import PhasePlanner
 from secagg.protocol.rounds.presence import Presence
-from secagg.protocol.rounds.publication_reserve import get_latest_freeze_time
+from secagg.protocol.rounds.publication_reserve import get_failover_deadline, get_latest_freeze_time
 from secagg.protocol.rounds.slice_limits import plan_slice_limits
 from secagg.protocol.rounds.state import ClusterState, UploadMeasurement
 from secagg.protocol.rounds.transitions import Proposal
@@ -31,6 +31,9 @@ class UploadPlanner(PhasePlanner):
 
     def plan_step(self, view: StateView, now: float) -> Proposal | None:
         collection, run = self.collection, self.collection.view
+        collection.failover_deadline = get_failover_deadline(
+            view.state, run.attempt, run.context.size
+        )
         collection.update_upload_estimates(now)
         if self._majority_sent_at is None and 2 * collection.count_sent() >= run.uploaders.sum():
             self._majority_sent_at = now
