@@ -123,11 +123,12 @@ def test_two_replicas_resume_while_the_third_is_down(replicas, restart_count, si
     assert_all_are_voters(replicas, {"key": b"1"})
 
 
+@pytest.mark.parametrize("awaits_votes", [False, True])
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_cluster_resumes_after_a_removal_and_a_lost_disk(replicas, is_restarted):
+def test_cluster_resumes_after_a_removal_and_a_lost_disk(replicas, is_restarted, awaits_votes):
     removed, survivor, wiped = replicas
     start_replicas(*replicas)
-    kill_after_join(removed, replicas, awaits_votes=False)
+    kill_after_join(removed, replicas, awaits_votes)
     wait_until_removed(removed, survivor, wiped)
     wiped.write_value("key", b"acknowledged")
     wiped.kill()
