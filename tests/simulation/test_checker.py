@@ -119,13 +119,62 @@ def create_opened_vector(attempt, survivors, base_model_digest=b""):
     ]
 
 
-def create_deferral(attempt, base_version, has_delayed_uploads=True):
+def create_link_fields(up_rate=100.0, train_seconds=1.0, sites=(3,)):
+    """A site has 9 s. With the defaults it needs 1 s to train and 4 s for a narrow upload."""
+    return {
+        "profiles": tuple(
+            events.SiteProfile(site, train_seconds, 100.0, up_rate) for site in sites
+        ),
+        "window_seconds": 10.0,
+        "liveness_timeout_seconds": 1.0,
+        "typical_upload_bytes": 500,
+        "typical_narrow_upload_bytes": 400,
+    }
+
+
+def create_transfer(direction, bytes_left_by_time, attempt=2, site=3):
+    return [
+        events.TransferMeasured(attempt, site, direction, size, time=100.0 * attempt + seconds)
+        for seconds, size in bytes_left_by_time.items()
+    ]
+
+
+def create_training(start_seconds, stop_seconds, attempt=2, site=3):
+    return [
+        events.StepStarted(attempt, site, "training", time=100.0 * attempt + start_seconds),
+        events.StepFinished(attempt, site, "training", time=100.0 * attempt + stop_seconds),
+    ]
+
+
+def create_deferral(attempt, base_version, training_seconds=6, ended_seconds=10):
     """The attempt ends with `uploads_deferred` during a fault of one replica."""
     record = create_record(attempt, abort_reason=AbortReason.UPLOADS_DEFERRED)
+    record = replace(record, base_version=base_version, ended_at=record.opened_at + ended_seconds)
     return [
         *create_fault("a", record.opened_at + 2, record.opened_at + 4, index=attempt),
-        create_plan(attempt, has_delayed_uploads=has_delayed_uploads),
-        events.AttemptEnded(replace(record, base_version=base_version)),
+        create_plan(attempt, **create_link_fields(sites=(2, 3))),
+        *create_training(0, training_seconds, attempt),
+        events.AttemptEnded(record),
+    ]
+
+
+def create_retry(opened_sites, omitted_sites, earlier_failures=()):
+    """Attempt 4 samples 16 sites, and omits `omitted_sites` with the reason `retry_rule`."""
+    survivors = tuple(site for site in range(16) if site not in omitted_sites)
+    exclusions = {Exclusion.RETRY_RULE: pack_indexes(omitted_sites)}
+    record = replace(create_record(4, version=3), base_version=2, exclusions=exclusions)
+    manifest = replace(
+        LAST_MANIFEST, version=3, previous_digest=get_digest(2), survivor_count=len(survivors)
+    )
+    return [
+        *CORRECT[:-1],
+        *create_opened_vector(3, opened_sites)[:-1],
+        create_abort(3, AbortReason.DEADLINE_PASSED, earlier_failures),
+        events.AttemptPlanned(4, tuple(range(16)), True, min_organizations=3),
+        *(events.UploadStarted(b"run-4", site) for site in survivors),
+        events.ManifestSeen(get_digest(3), manifest),
+        events.AttemptEnded(record),
+        events.VersionAudited(3, 4, b"run-4", survivors),
     ]
 
 
@@ -148,7 +197,52 @@ RETRY_ABORT = [
     create_plan(4),
     create_abort(4, AbortReason.RETRY_RULE),
 ]
+OMITTED_SITE = omit_live_site(**create_link_fields())
+DELAYED_UPLOAD = create_transfer("upload", {2: 500, 8: 300})
+SLOW_SAMPLE = [*CORRECT, create_plan(3, **create_link_fields(sites=(2, 3))), ABORT]
+PENDING_FROZEN_PART = omit_live_site(Exclusion.FROZEN_PART_PENDING, has_frozen_part=True)
+UNEXPLAINED_OMISSIONS = {
+    "prefetched_download": [*OMITTED_SITE, *create_transfer("download", {0: 300, 3: 0})],
+    "training_that_the_leader_started_late": [*OMITTED_SITE, *create_training(8, 9)],
+    "stalled_download_of_few_bytes": [*OMITTED_SITE, *create_transfer("download", {0: 50, 9: 40})],
+    "upload_delayed_by_a_minority_fault": [
+        *OMITTED_SITE,
+        *DELAYED_UPLOAD,
+        *create_fault("a", 203, 207),
+    ],
+    "transfer_after_the_attempt": [*OMITTED_SITE, *create_transfer("download", {11: 900})],
+    "reused_result_of_a_long_trainer": [
+        *omit_live_site(**create_link_fields(train_seconds=20)),
+        events.StepFinished(2, 3, "report"),
+    ],
+    "frozen_part_reported_earlier": [*PENDING_FROZEN_PART, events.FrozenPartReported(3, time=150)],
+}
 INJECTED_VIOLATIONS = {
+    **{
+        name: (history, "P6: version 2 omits the live sites=[3]")
+        for name, history in UNEXPLAINED_OMISSIONS.items()
+    },
+    "abort_with_slow_links_that_fit_the_window": (SLOW_SAMPLE, "P6: attempt 3 aborted"),
+    "abort_before_any_scheduled_dropout": (
+        [*CORRECT, events.AttemptPlanned(3, (0, 1, 2, 3), is_feasible=False), ABORT],
+        "P6: attempt 3 aborted",
+    ),
+    "deferral_before_the_wait_delays_an_upload": (
+        create_deferral(1, 0, ended_seconds=3),
+        "P6: attempt 1 aborted with uploads_deferred",
+    ),
+    "retry_omits_too_many_sites": (
+        create_retry(range(17), range(5)),
+        "P6: version 3 omits the live sites=[0, 1, 2, 3, 4]",
+    ),
+    "retry_omits_sites_although_it_could_repeat_the_set": (
+        create_retry(range(16), range(4)),
+        "P6: version 3 omits the live sites=[0, 1, 2, 3]",
+    ),
+    "retry_omits_a_site_that_adds_to_the_difference": (
+        create_retry(range(10), [15]),
+        "P6: version 3 omits the live sites=[15]",
+    ),
     **{
         f"live_site_is_{exclusion}": (
             omit_live_site(exclusion),
@@ -161,7 +255,7 @@ INJECTED_VIOLATIONS = {
         "P6: attempt 3 aborted with too_few_survivors although no replica",
     ),
     "first_deferral_without_a_slow_link_or_a_long_trainer": (
-        create_deferral(1, 0, has_delayed_uploads=False),
+        create_deferral(1, 0, training_seconds=1),
         "P6: attempt 1 aborted with uploads_deferred",
     ),
     "missed_floor_after_a_dropout_before_the_report": (
@@ -318,10 +412,21 @@ ALLOWED = {
         events.AttemptPlanned(3, (0, 1, 2, 3), is_feasible=False),
     ],
     "missed_floor_after_a_dropout": create_missed_floor(range(4), [0], [0]),
-    "site_with_too_slow_a_link": omit_live_site(slow_sites=(3,)),
-    "site_without_the_frozen_part": omit_live_site(
-        Exclusion.FROZEN_PART_PENDING, has_frozen_part=True
-    ),
+    "site_with_too_slow_a_link": omit_live_site(**create_link_fields(up_rate=40.0)),
+    "site_with_a_long_download": [*OMITTED_SITE, *create_transfer("download", {0: 500})],
+    "site_with_a_delayed_upload": [*OMITTED_SITE, *DELAYED_UPLOAD],
+    "site_with_a_long_training": [*OMITTED_SITE, *create_training(0, 6)],
+    "site_with_an_unfinished_training": omit_live_site(**create_link_fields(train_seconds=20)),
+    "abort_from_long_downloads": [
+        *SLOW_SAMPLE,
+        *create_transfer("download", {0: 500}, attempt=3, site=2),
+        *create_transfer("download", {0: 500}, attempt=3, site=3),
+    ],
+    "site_without_the_frozen_part": PENDING_FROZEN_PART,
+    "frozen_part_reported_late": [*PENDING_FROZEN_PART, events.FrozenPartReported(3, time=201)],
+    "retry_repeats_the_opened_set": create_retry(range(10), range(10, 16)),
+    "retry_differs_by_a_quarter": create_retry(range(17), range(4)),
+    "retry_omits_an_earlier_failure": create_retry(range(10), [15], earlier_failures=[15]),
     "site_that_has_not_returned": [
         event for event in omit_live_site() if not isinstance(event, events.SiteReturned)
     ],
@@ -347,6 +452,7 @@ ALLOWED = {
         *CORRECT,
         *create_fault("a", 302, 304),
         events.AttemptPlanned(3, (0, 1, 2, 3), is_feasible=False),
+        *(events.SiteDropped(3, site) for site in (2, 3)),
         ABORT,
     ],
 }

@@ -6,7 +6,9 @@ import numpy as np
 
 from secagg.protocol.descriptor import RunContext
 from secagg.protocol.settings import Settings
+from secagg.protocol.vector.encoding import estimate_upload_size
 from secagg.simulation.phase_progress import PhaseProgress
+from secagg.simulation.records.history import AttemptPlanned, SiteProfile
 from secagg.simulation.workload.population import Population
 from secagg.simulation.workload.scenario import DROPOUT_PHASES, DropoutPhase, FaultPhase
 
@@ -25,8 +27,6 @@ _LAST_EARLIER_DROPOUT: dict[FaultPhase, DropoutPhase] = {
 }
 _FULL_WIDTH_BITS = 32
 """The plan sets the width of an upload, so this only overestimates the usual one."""
-_NARROW_BITS = 24
-"""A slow link's upload, with a margin for the variation of its rate."""
 
 
 class AttemptPlan:
@@ -38,14 +38,13 @@ class AttemptPlan:
         self._dropouts = population.draw_dropouts(context.descriptor.attempt, context.sample)
         self._bugs = population.draw_bugs(context.descriptor.base_version, context.sample)
         self.base_version = context.descriptor.base_version
-        self._download_bits = 16 if self.base_version else 32
         self.sample, self.run = context.sample, context.digest
         self.lost_sites: set[int] = set()
         """The sampled sites that have been lost with their region, or through another job."""
         self._members = [context.sample[position] for position in context.committee]
 
     def is_feasible(self, committed_sites: Collection[int] = ()) -> bool:
-        """Whether enough sites stay, with links that carry full-width transfers in time.
+        """Whether the dropouts and bugs leave enough sites.
 
         A lost site is a survivor if it is among `committed_sites`.
         """
@@ -53,7 +52,6 @@ class AttemptPlan:
             [
                 (site in committed_sites or self._is_present(site, "mid_upload"))
                 and site not in self._bugs
-                and self._can_finish(site, self._download_bits, _FULL_WIDTH_BITS)
                 for site in self._context.sample
             ]
         )
@@ -63,32 +61,27 @@ class AttemptPlan:
             and member_count >= self._context.parameters.threshold
         )
 
-    def list_slow_sites(self) -> tuple[int, ...]:
-        """Return the sites that cannot finish in time, whatever the other sites do."""
-        return tuple(
-            site
-            for site in self.sample
-            if self._compute_seconds(site, self._download_bits, _NARROW_BITS) > self._site_seconds
-        )
-
-    def has_delayed_uploads(self) -> bool:
-        """Whether an upload on a limited link would be late if it followed the last training."""
-        report_seconds = max(
-            self._compute_seconds(site, self._download_bits, 0) for site in self.sample
-        )
-        upload_durations = (
-            self._compute_seconds(site, 0, _FULL_WIDTH_BITS) - self._compute_seconds(site, 0, 0)
+    def create_event(self, *, has_frozen_part: bool) -> AttemptPlanned:
+        population, parameter_count = self._population, self._parameter_count
+        profiles = (
+            SiteProfile(
+                site, population.get_train_seconds(site), *(population.get_link_rates(site) or ())
+            )
             for site in self.sample
         )
-        return any(
-            seconds > 0 and report_seconds + seconds > self._site_seconds
-            for seconds in upload_durations
+        return AttemptPlanned(
+            self._context.descriptor.attempt,
+            tuple(self.sample),
+            self.is_feasible(),
+            run=self.run,
+            profiles=tuple(profiles),
+            window_seconds=self._settings.upload_window_seconds,
+            liveness_timeout_seconds=self._settings.liveness_timeout_seconds,
+            typical_upload_bytes=estimate_upload_size(parameter_count, is_narrow=False),
+            typical_narrow_upload_bytes=estimate_upload_size(parameter_count, is_narrow=True),
+            min_organizations=self._context.policy.min_organizations,
+            has_frozen_part=has_frozen_part,
         )
-
-    @property
-    def _site_seconds(self) -> float:
-        """The upload window without the small sums."""
-        return self._settings.upload_window_seconds - self._settings.liveness_timeout_seconds
 
     def create_progress(self, phase: FaultPhase) -> PhaseProgress:
         is_committee_phase = phase.endswith(("confirm", "reveal"))
@@ -113,9 +106,6 @@ class AttemptPlan:
         return not dropout or DROPOUT_PHASES.index(dropout.phase) > DROPOUT_PHASES.index(last_phase)
 
     def _can_finish(self, site: int, down_bits: int, up_bits: int) -> bool:
-        seconds = self._compute_seconds(site, down_bits, up_bits)
-        return seconds <= self._settings.upload_window_seconds
-
-    def _compute_seconds(self, site: int, down_bits: int, up_bits: int) -> float:
         sizes = (self._parameter_count * bits // 8 for bits in (down_bits, up_bits))
-        return self._population.compute_min_round_seconds(site, *sizes)
+        seconds = self._population.compute_min_round_seconds(site, *sizes)
+        return seconds <= self._settings.upload_window_seconds

@@ -163,16 +163,8 @@ class JobDirector:
         self._plans[attempt] = plan
         self._opening_times[attempt] = event.time
         self._shared.injector.newest_attempts[self.name] = attempt
-        self.record_event(
-            events.AttemptPlanned(
-                attempt,
-                tuple(plan.sample),
-                plan.is_feasible(),
-                slow_sites=plan.list_slow_sites(),
-                has_delayed_uploads=plan.has_delayed_uploads(),
-                has_frozen_part=self._scenario.model.frozen_parameters > 0,
-            )
-        )
+        has_frozen_part = self._scenario.model.frozen_parameters > 0
+        self.record_event(plan.create_event(has_frozen_part=has_frozen_part))
         self.record_lost_regions()
         dropped_sites = self._shared.absences.dropped_sites
         self.record_absent_sites(

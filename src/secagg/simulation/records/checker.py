@@ -17,6 +17,7 @@ from secagg.simulation.records.causes import RecordedCauses
 from secagg.simulation.records.history import History
 from secagg.simulation.records.isolation import can_isolate_sites
 from secagg.simulation.records.outlier_checks import check_outliers
+from secagg.simulation.records.site_durations import DurationIndex, Interval
 from secagg.simulation.workload.scenario import Scenario
 
 ACCURACY_FLOOR, SLOW_LINK_ACCURACY_FLOOR = 1e-5, 1e-4
@@ -25,8 +26,6 @@ _SLOW_ROUND_FRACTION = 1 / 8
 _MIN_CHANGED_SITES = 3
 RECOVERY_SECONDS = 10.0
 """Time after the end of a fault in which its replicas may not be able to vote yet."""
-
-Interval = tuple[float, float]
 
 
 @dataclass(frozen=True)
@@ -54,7 +53,12 @@ def select_accuracy_floor(scenario: Scenario, round_seconds: float) -> float:
 
 
 def check_history(history: History, limits: Limits) -> list[str]:
-    causes = RecordedCauses(history, _list_outage_attempts(history, limits))
+    causes = RecordedCauses(
+        history,
+        _list_outage_attempts(history, limits),
+        DurationIndex(history, _list_fault_intervals(history, 1, RECOVERY_SECONDS)),
+        limits.min_survivors,
+    )
     checks = (
         ("P1", _check_chain(history)),
         ("P1", _check_durability(history, limits)),

@@ -66,6 +66,21 @@ class RequestEnded(Event, frozen=True):
     is_complete: bool
 
 
+class TransferMeasured(Event, frozen=True):
+    """A heartbeat of `site` showed progress in a transfer that `attempt` needs."""
+
+    attempt: int
+    site: int
+    direction: Literal["download", "upload"]
+    bytes_left: int
+
+
+class FrozenPartReported(Event, frozen=True):
+    """The first heartbeat in which an agent of `site` said that it holds the frozen part."""
+
+    site: int
+
+
 class SiteDropped(Event, frozen=True):
     attempt: int
     site: int
@@ -155,16 +170,30 @@ class RunFailed(Event, frozen=True):
     message: str
 
 
+class SiteProfile(msgspec.Struct, frozen=True, array_like=True):
+    """The scenario's trainer and link. Rates are mean bytes a second, or None without a limit."""
+
+    site: int
+    train_seconds: float
+    down_rate: float | None = None
+    up_rate: float | None = None
+
+
 class AttemptPlanned(Event, frozen=True):
-    """`is_feasible` says whether dropouts, links and bugs allow the attempt to publish."""
+    """`is_feasible` says whether the scheduled dropouts and bugs leave enough sites."""
 
     attempt: int
     sample: tuple[int, ...]
     is_feasible: bool
-    slow_sites: tuple[int, ...] = ()
-    """Those whose own transfers and training exceed the upload window."""
-    has_delayed_uploads: bool = False
-    """Whether the slowest upload would exceed that window if it followed the last training."""
+    run: bytes = b""
+    profiles: tuple[SiteProfile, ...] = ()
+    window_seconds: float = 0.0
+    """The time from the opening to the upload deadline."""
+    liveness_timeout_seconds: float = 0.0
+    typical_upload_bytes: int = 0
+    typical_narrow_upload_bytes: int = 0
+    """Both apply only if the attempt ended before the leader planned the uploads."""
+    min_organizations: int = 0
     has_frozen_part: bool = False
 
 

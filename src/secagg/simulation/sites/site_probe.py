@@ -4,7 +4,7 @@ import asyncio
 import re
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Literal, Protocol
 
 from secagg.concurrency import get_monotonic_time, wait_until_cancelled
 from secagg.protocol import messages
@@ -126,6 +126,8 @@ class SiteProbe(SiteObserver):
         self._permitted_range = range(0)
         self._is_buggy = False
         self._recorded_steps: set[tuple[type, events.Step]] = set()
+        self._bytes_left_by_direction: dict[str, int] = {}
+        self._last_report = messages.Report()
         self._charged_attempt: int | None = None
         self._downloaded_bytes = self._uploaded_bytes = 0
 
@@ -165,6 +167,8 @@ class SiteProbe(SiteObserver):
             await self._host.request_permit(progress)
 
     def on_sent(self, message: messages.SiteMessage) -> None:
+        if isinstance(message, messages.Report):
+            self._observe_report(message)
         if not self._is_current(message.run):
             return
         if phase := _get_phase(message):
@@ -269,9 +273,31 @@ class SiteProbe(SiteObserver):
         if plan is not self._plan:
             self._plan, self._statement = plan, None
             self._recorded_steps.clear()
+            self._bytes_left_by_direction.clear()
             self._upload_state = messages.UploadState.PENDING
             self._upload_size = self._upload_offset = 0
             self._permitted_range = range(0)
+            self._observe_report(self._last_report)  # The leader may exclude the site at once.
+
+    def _observe_report(self, report: messages.Report) -> None:
+        if report.frozen_digest and not self._last_report.frozen_digest:
+            self._host.record_event(events.FrozenPartReported(self._site))
+        plan, self._last_report = self._plan, report
+        if not plan or self._upload_state is not messages.UploadState.PENDING:
+            return
+        if report.target_version == plan.base_version:
+            self._record_transfer(plan.attempt, "download", report.download_bytes_left)
+        if report.run == plan.run and report.upload_bytes_left:
+            self._record_transfer(plan.attempt, "upload", report.upload_bytes_left)
+
+    def _record_transfer(
+        self, attempt: int, direction: Literal["download", "upload"], bytes_left: int
+    ) -> None:
+        if bytes_left != self._bytes_left_by_direction.get(direction, 0):
+            self._bytes_left_by_direction[direction] = bytes_left
+            self._host.record_event(
+                events.TransferMeasured(attempt, self._site, direction, bytes_left)
+            )
 
     def _observe_status(self, status: messages.Status) -> None:
         plan = self._plan

@@ -107,13 +107,19 @@ class Population:
         count = self.sample_counts[site_index]
         return float(np.interp(count, bounds, self._scenario.timing.train_seconds))
 
+    def get_link_rates(self, site_index: int) -> tuple[float, float] | None:
+        """Return the mean download and upload rates in bytes a second, or None without links."""
+        if not self._scenario.links:
+            return None
+        link = self._scenario.links[self.link_indexes[site_index]]
+        factor = 1e6 / 8 * fmean(link.rate_range or (1.0,))
+        return factor * link.down_mbps, factor * link.up_mbps
+
     def compute_min_round_seconds(self, site_index: int, down_bytes: int, up_bytes: int) -> float:
         """Return the time that the site needs to download, train and upload."""
         seconds = self.get_train_seconds(site_index)
-        if self._scenario.links:
-            link = self._scenario.links[self.link_indexes[site_index]]
-            full_rate_seconds = 8e-6 * (down_bytes / link.down_mbps + up_bytes / link.up_mbps)
-            seconds += full_rate_seconds / fmean(link.rate_range or (1.0,))
+        if rates := self.get_link_rates(site_index):
+            seconds += down_bytes / rates[0] + up_bytes / rates[1]
         return seconds
 
     def draw_dropouts(self, attempt: int, sample: Sequence[int]) -> dict[int, Dropout]:
