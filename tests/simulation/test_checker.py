@@ -472,6 +472,26 @@ def test_allowed_history_has_no_violation(name):
     assert check_history(events.History(ALLOWED[name]), LIMITS) == []
 
 
+@pytest.mark.parametrize(("training_seconds", "expected_sites"), [(4.5, [3]), (12, [])])
+def test_retry_of_a_deferral_may_omit_only_a_site_that_was_too_slow(
+    training_seconds, expected_sites
+):
+    deferral = create_abort(1, AbortReason.UPLOADS_DEFERRED, [3]).record
+    history = [
+        *create_round(2)[3:],
+        create_plan(1, **create_link_fields(sites=(2, 3))),
+        *create_training(0, training_seconds, attempt=1),
+        events.AttemptEnded(replace(deferral, base_version=1)),
+        create_plan(2, **create_link_fields()),
+    ]
+
+    violations = check_history(events.History(history), LIMITS)
+
+    assert [text for text in violations if "omits" in text] == [
+        f"P6: version 2 omits the live sites=[{site}]" for site in expected_sites
+    ]
+
+
 @pytest.mark.parametrize(("mbps", "expected_floor"), [(1000, 1e-5), (20, 1e-5), (2, 1e-4)])
 def test_only_a_slow_link_raises_the_accuracy_floor(mbps, expected_floor):
     scenario = parse_scenario(

@@ -156,7 +156,15 @@ class RecordedCauses:
         ]
 
     def _list_unavailable_sites(self, record: AttemptRecord) -> set[int]:
-        return self._list_failed_sites(record) | self._list_slow_sites(record)
+        sites = self._list_failed_sites(record) | self._list_slow_sites(record)
+        for earlier in self._list_earlier_attempts(record)[-1:]:
+            # The retry of a deferral awaits only the sites that had reported.
+            if (
+                earlier.abort_reason is AbortReason.UPLOADS_DEFERRED
+                and earlier.attempt in self.plans
+            ):
+                sites |= self._list_slow_sites(earlier) & _get_excluded_sites(earlier)
+        return sites
 
     def _list_failed_sites(self, record: AttemptRecord) -> set[int]:
         """Return the sites that dropped out or had a bug."""
