@@ -121,7 +121,10 @@ def check_evaluations(history):
                 if result["ended_at"] < history.get_last_fault_end():
                     yield f"{name} names a version that no reader received"
                 continue
-            terms = [workload.compute_evaluation_terms(site, fingerprint) for site in site_ids]
+            terms = [
+                workload.compute_evaluation_terms(model["job"], site_id, fingerprint)
+                for site_id in site_ids
+            ]
             numerators, denominators = zip(*terms, strict=True)
             membership = sum(1 << workload.get_site_index(site_id) for site_id in site_ids)
             if model["metrics"]["membership"] != membership:

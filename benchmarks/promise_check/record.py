@@ -54,7 +54,7 @@ def supervise_site(arguments):
         *("secagg", "site", "run", arguments.directory.absolute()),
         *(f"--job={job}=site_functions:train_{job}" for job in workload.list_jobs(site_id)),
         "--task=totals=site_functions:compute_totals",
-        f"--evaluator={workload.DEFAULT_JOB}=site_functions:evaluate_model",
+        *(f"--evaluator={job}=site_functions:evaluate_{job}" for job in workload.EVALUATED_JOBS),
     ]
     if arguments.window:
         start, end = arguments.window
@@ -271,7 +271,7 @@ class Client:
             )
             models = []
             if number % 2:
-                for job in (workload.DEFAULT_JOB, workload.MOMENTUM_JOB):
+                for job in workload.EVALUATED_JOBS:
                     models.append((job, random.randrange(len(self.list_versions(job)) or 1)))
                 options += [f"--version={job}={version}" for job, version in models]
             start = time.time()

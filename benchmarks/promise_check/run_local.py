@@ -21,6 +21,7 @@ from cluster import (
     BUCKET_PORTS,
     REPLICAS,
     SCRIPT_DIRECTORY,
+    SLOW_SITE_MEGABITS,
     Cluster,
     get_data_directory,
     run_command,
@@ -128,7 +129,7 @@ def start_federation(cluster, arguments):
         is_slow = arguments.slow_site and index == KILLED_SITE_COUNT
         prefix = cluster.get_command_prefix("slow-site") if is_slow else ""
         if is_slow:
-            event = {"event": "slow_link", "client": path.name}
+            event = {"event": "slow_link", "client": path.name, "megabits": SLOW_SITE_MEGABITS}
             Path("records/links.jsonl").write_text(json.dumps(event) + "\n")
         is_long_trainer = SITE_COUNT - 1 - index in LONG_TRAINER_INDEXES
         seconds = MIN_TRAINING_SECONDS + arguments.training_seconds * is_long_trainer

@@ -42,9 +42,10 @@ def train_job(job, model, context):
     return TrainResult(model=trained, sample_count=sample_count)
 
 
-def evaluate_model(model, context):
-    record_call("evaluator_call", context, version=context.version)
-    terms = workload.compute_evaluation_terms(context.site_id, workload.compute_fingerprint(model))
+def evaluate_model(job, model, context):
+    record_call("evaluator_call", context, job=job, version=context.version)
+    fingerprint = workload.compute_fingerprint(model)
+    terms = workload.compute_evaluation_terms(job, context.site_id, fingerprint)
     return {"score": Ratio(*terms), "membership": 1 << workload.get_site_index(context.site_id)}
 
 
@@ -55,3 +56,6 @@ def compute_totals(context):
 
 
 train_default, train_momentum, train_private = (partial(train_job, job) for job in workload.JOBS)
+evaluate_default, evaluate_momentum = (
+    partial(evaluate_model, job) for job in workload.EVALUATED_JOBS
+)

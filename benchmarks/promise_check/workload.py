@@ -13,6 +13,7 @@ BUG_INTERVAL = 3  # base versions
 JUMP_VERSION = 10  # From this base version on, every update is JUMP_FACTOR times larger.
 JUMP_FACTOR = 100
 DEFAULT_JOB, MOMENTUM_JOB, PRIVATE_JOB = JOBS = ("default", "momentum", "private")
+EVALUATED_JOBS = (DEFAULT_JOB, MOMENTUM_JOB)
 FINGERPRINT_VALUE_COUNT = 64
 TASK_VALUE_COUNT = 20_000
 TASK_CLIP_NORM = 4e10  # About half the norm of a site's array `signed`.
@@ -119,10 +120,13 @@ def hash_values(values):
     return hashlib.sha256(repr(values).encode()).hexdigest()
 
 
-def compute_evaluation_terms(site_id, fingerprint):
-    """Return the (numerator, denominator) of a site's score for the model with `fingerprint`."""
+def compute_evaluation_terms(job, site_id, fingerprint):
+    """Return the (numerator, denominator) of a site's score for the model with `fingerprint`.
+
+    The numerator depends on `job`, so the evaluator of another job gives a wrong score.
+    """
     weight = get_site_index(site_id) + 1
-    return weight**2 * fingerprint, weight
+    return (JOBS.index(job) + 1) * weight**2 * fingerprint, weight
 
 
 def derive_average(previous, base, published, learning_rate, momentum):
