@@ -8,6 +8,7 @@ from history import FINAL_READER
 from promises import OBSERVATION_SECONDS, RECOVERY_SECONDS, iterate_noise_errors, list_spent_sites
 
 FLOAT_SUM_ACCURACY = 1e-9  # relative to the sum of the absolute inputs
+MIN_TASK_SITE_COUNT = 3
 ARCHIVE_GROUP_SIZE = 16
 RETAINED_VERSION_COUNT = 12
 DELETION_SECONDS = 90
@@ -169,11 +170,7 @@ def check_task_calls(history):
 
 
 def iterate_tasks_with_minority_faults(history):
-    """Omit the private tasks that ended after the first site had spent its budget."""
-    private_history = history.select_job(workload.PRIVATE_JOB)
     for task in get_tasks(history).values():
-        if task["noise_multiplier"] and list_spent_sites(private_history, task["ended_at"]):
-            continue
         start = task["opened_at"] - OBSERVATION_SECONDS - RECOVERY_SECONDS
         faults = history.get_overlapping_faults(start, task["ended_at"])
         if not any(f.kind == "sites" or history.is_majority_fault(f) for f in faults):
@@ -183,21 +180,23 @@ def iterate_tasks_with_minority_faults(history):
 def check_task_failover(history):
     """A task that overlaps only minority faults succeeds, and counts each group of live sites.
 
-    A scheduled evaluation selects only about the job's sample_size.
+    A scheduled evaluation selects only about the job's sample_size. A private task omits the sites
+    without budget, and may fail only if that leaves fewer than MIN_TASK_SITE_COUNT.
     """
     sample_size = history.select_job(workload.DEFAULT_JOB).get_settings()["sample_size"]
     results = {item["task_id"]: item for item in list_sums(history) + list_evaluations(history)}
     groups = get_groups(history)
+    private_history = history.select_job(workload.PRIVATE_JOB)
     for task, descriptions in iterate_tasks_with_minority_faults(history):
+        start, end = task["opened_at"] - OBSERVATION_SECONDS, task["ended_at"]
+        spent = list_spent_sites(private_history, end) if task["noise_multiplier"] else set()
+        absent = history.list_unavailable_sites(start, end) | spent
+        expected = set().union(*(g for g in groups if task["accepts_disclosure"] or not g & absent))
         if task["failure"]:
-            yield f"task {task['task_id']} failed during {descriptions}: {task['failure']}"
+            lacks_budget = spent and len(expected - absent) < MIN_TASK_SITE_COUNT
+            if not (lacks_budget and "without privacy budget" in task["failure"]):
+                yield f"task {task['task_id']} failed during {descriptions}: {task['failure']}"
         elif result := results.get(task["task_id"]):
-            absent = history.list_unavailable_sites(
-                task["opened_at"] - OBSERVATION_SECONDS, task["ended_at"]
-            )
-            expected = set().union(
-                *(g for g in groups if task["accepts_disclosure"] or not g & absent)
-            )
             missing = expected - absent - set(result["site_ids"])
             if result.get("is_scheduled"):  # A selected group can still lose a killed site.
                 lost_count = sum(len(group) for group in groups if group & absent)

@@ -103,6 +103,11 @@ class History:
             for record in sorted(records, key=lambda record: record["attempt"])
         }
 
+    def get_final_attempts(self):
+        """Return {version: number of the last attempt on its base version}."""
+        runs = {(r["attempt"], r["base_version"] + 1) for r in self.audit if r["event"] == "keys"}
+        return {version: attempt for attempt, version in sorted(runs)}
+
     def get_early_runs(self):
         """Return the runs with an early plan: a site uploaded before it answered the size sum."""
         uploads, runs = set(), set()

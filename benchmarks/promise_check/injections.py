@@ -46,11 +46,42 @@ def inject_unreadable_version(history):
     ]
 
 
+def set_tensor_error(history, name, relative_error):
+    """Set the error of tensor `name` in the first comparison, so that only the floor rejects it."""
+    result = history.list_events("comparison")[0]["tensors"][name]
+    result["error_beyond_ulp"] = relative_error * result["magnitude"]
+    result["tensor_error_bound"] = math.inf
+
+
+def add_slow_links(history, site_ids, megabits=1e-3):
+    """Replace the `slow_link` records."""
+    history.events = [record for record in history.events if record["event"] != "slow_link"]
+    history.events += [
+        {"event": "slow_link", "client": site_id, "megabits": megabits} for site_id in site_ids
+    ]
+
+
 def inject_wrong_average(history):
-    record = history.list_events("comparison")[0]
-    result = record["tensors"]["membership"]
-    floor = promises.get_accuracy_floor(history, record["version"])
-    result["error"] = result["error_beyond_ulp"] = 2 * floor * result["magnitude"]
+    add_slow_links(history, history.get_entries()[1]["survivors"])
+    set_tensor_error(history, promises.LARGE_TENSOR_NAME, 2 * promises.SLOW_LINK_ACCURACY_FLOOR)
+
+
+def inject_narrow_small_tensor(history):
+    add_slow_links(history, history.get_entries()[1]["survivors"])
+    set_tensor_error(history, "membership", 2 * promises.ACCURACY_FLOOR)
+
+
+def inject_narrowing_for_fast_link(history):
+    add_slow_links(history, history.get_entries()[1]["survivors"], megabits=1000)
+    set_tensor_error(history, promises.LARGE_TENSOR_NAME, 2 * promises.ACCURACY_FLOOR)
+
+
+def inject_narrowing_for_absent_site(history):
+    """The slow site is in the sample, but has posted no keys."""
+    site_id = history.get_entries()[1]["survivors"][0]
+    add_slow_links(history, [site_id])
+    history.audit = [record for record in history.audit if record["client"] != site_id]
+    set_tensor_error(history, promises.LARGE_TENSOR_NAME, 2 * promises.ACCURACY_FLOOR)
 
 
 def inject_drifted_value(history):
@@ -79,14 +110,45 @@ def inject_second_reporter_set(history):
     history.audit.append({**get_audit_record(history, "size_sum"), "reporters": "/wA="})
 
 
+def remove_first_site(bitmap):
+    bits = int.from_bytes(base64.b64decode(bitmap), "little")
+    return base64.b64encode((bits & (bits - 1)).to_bytes(16, "little")).decode()
+
+
 def inject_survivor_outside_bound_sum(history):
     """Every line names the same smaller set, which still has min_survivors sites."""
     reveal = get_audit_record(history, "reveal")
-    bits = int.from_bytes(base64.b64decode(reveal["survivors"]), "little")
-    bitmap = base64.b64encode((bits & (bits - 1)).to_bytes(16, "little")).decode()
+    bitmap = remove_first_site(reveal["survivors"])
     for record in history.audit:
         if record.get("run") == reveal["run"] and record["event"] in ("bound_sum", "upload"):
             record.update(reporters=bitmap, participants=bitmap)
+
+
+def shrink_bound_set(history):
+    """Make one run's masking set a proper superset of its bound set. Return its `upload` lines."""
+    early_runs = history.get_early_runs()
+    reveal = max(
+        (r for r in history.audit if r["event"] == "reveal" and r["run"] not in early_runs),
+        key=lambda r: int.from_bytes(base64.b64decode(r["survivors"]), "little").bit_count(),
+    )
+    bitmap = remove_first_site(remove_first_site(reveal["survivors"]))
+    records = [record for record in history.audit if record.get("run") == reveal["run"]]
+    for record in records:
+        if record["event"] in ("bound_sum", "confirm", "reveal"):
+            record.update(reporters=bitmap, survivors=bitmap)
+    return [record for record in records if record["event"] == "upload"]
+
+
+def inject_superset_without_early_plan(history):
+    shrink_bound_set(history)
+
+
+def inject_other_superset_under_early_plan(history):
+    """The masking set lies strictly between the bound set and the participants."""
+    uploads = shrink_bound_set(history)
+    for record in uploads:
+        record["participants"] = remove_first_site(record["participants"])
+    history.audit[:0] = uploads
 
 
 def inject_second_masking_set(history):
@@ -121,6 +183,12 @@ def inject_publication_without_majority(history):
 
 def inject_late_publication(history):
     get_minority_fault_entry(history)["published_at"] += history.get_round_seconds()
+
+
+def inject_late_unpolled_publication(history):
+    for record in history.list_events("status"):
+        record["status"]["attempt"] = None
+    inject_late_publication(history)
 
 
 def inject_stale_read(history):
@@ -311,6 +379,14 @@ def inject_failed_task(history):
     next(federation_promises.iterate_tasks_with_minority_faults(history))[0]["failure"] = "injected"
 
 
+def inject_false_budget_failure(history):
+    """One site has spent its budget, which leaves enough complete groups."""
+    tasks = (task for task, _ in federation_promises.iterate_tasks_with_minority_faults(history))
+    next(t for t in tasks if t["noise_multiplier"])["failure"] = "1 site(s) without privacy budget"
+    upload = history.list_private_task_uploads()[0]
+    history.audit += [{**upload, "run": f"injected {index}", "time": 0} for index in range(100)]
+
+
 def inject_omitted_group(history):
     for result in federation_promises.list_sums(history):
         del result["site_ids"][:3]
@@ -375,6 +451,7 @@ JOB_INJECTIONS = (
     (inject_unaudited_upload, promises.check_audit_coverage),
     (inject_publication_without_majority, promises.check_thresholds),
     (inject_late_publication, promises.check_deadlines),
+    (inject_late_unpolled_publication, promises.check_deadlines),
     (inject_stale_read, promises.check_monotonic_reads),
     (inject_abort, promises.check_no_abort),
     (inject_stall, promises.check_progress),
@@ -388,11 +465,16 @@ JOB_INJECTIONS = (
 )
 AVERAGE_INJECTIONS = (
     (inject_wrong_average, promises.check_average),
+    (inject_narrow_small_tensor, promises.check_average),
+    (inject_narrowing_for_fast_link, promises.check_average),
+    (inject_narrowing_for_absent_site, promises.check_average),
     (inject_drifted_value, promises.check_average),
     (inject_wrong_sign, promises.check_average),
     (inject_wrong_tensor_bound, promises.check_average),
     (inject_second_reporter_set, promises.check_report_sums),
     (inject_survivor_outside_bound_sum, promises.check_report_sums),
+    (inject_superset_without_early_plan, promises.check_report_sums),
+    (inject_other_superset_under_early_plan, promises.check_report_sums),
     (inject_counted_bug, promises.check_buggy_site),
     (inject_unnamed_bug, promises.check_buggy_site),
 )
@@ -435,6 +517,7 @@ INJECTIONS = {
         (inject_second_call, federation_promises.check_task_calls),
         (inject_closed_site_in_task, federation_promises.check_task_calls),
         (inject_failed_task, federation_promises.check_task_failover),
+        (inject_false_budget_failure, federation_promises.check_task_failover),
         (inject_omitted_group, federation_promises.check_task_failover),
         (inject_changed_result, federation_promises.check_permanent_records),
         (inject_lost_result, federation_promises.check_permanent_records),

@@ -10,6 +10,8 @@ from history import FINAL_READER, decode_sample, decode_site_indexes, get_surviv
 
 ACCURACY_FLOOR = 1e-5  # relative to the weighted mean of max|update|
 SLOW_LINK_ACCURACY_FLOOR = 1e-4
+SLOW_LINK_FRACTION = 1 / 3  # of round_seconds, that a slow link's transfers exceed
+LARGE_TENSOR_NAME = "weight"  # No transfer narrows the other trained tensors, which are small.
 RECOVERY_SECONDS = 5  # a restarted replica is still down for this long
 OBSERVATION_SECONDS = 5  # readers see a version at most this long after its publication
 MAX_DEVIATIONS = 6  # standard deviations that a statistic of the noise may be off
@@ -54,12 +56,31 @@ def check_durability(history):
         yield f"versions {sorted(missing)} were not downloaded after the last fault"
 
 
-def get_accuracy_floor(history, version):
-    """The lower accuracy needs a slow site in the version's sample, or in the announced one."""
-    samples = history.get_final_samples()
-    indexes = {*samples.get(version, ()), *samples.get(version + 1, ())}
-    slow_indexes = {workload.get_site_index(r["client"]) for r in history.list_events("slow_link")}
-    return SLOW_LINK_ACCURACY_FLOOR if indexes & slow_indexes else ACCURACY_FLOOR
+def list_slow_sites(history):
+    """Return the sites whose limited uplink, shared by their jobs, is slow for this model."""
+    model_megabits = 8 * history.get_entries()[0]["size_bytes"] / 1e6
+    return {
+        record["client"]
+        for record in history.list_events("slow_link")
+        if model_megabits * len(workload.list_jobs(record["client"])) / record["megabits"]
+        > SLOW_LINK_FRACTION * history.get_round_seconds()
+    }
+
+
+def list_slow_link_versions(history):
+    """Return the versions for which a slow site posted keys, or for the attempt after theirs.
+
+    That next attempt has the sample that was announced when the version was rounded.
+    """
+    slow_sites = list_slow_sites(history)
+    slow_attempts = {
+        r["attempt"] for r in history.audit if r["event"] == "keys" and r["client"] in slow_sites
+    }
+    return {
+        version
+        for version, attempt in history.get_final_attempts().items()
+        if {attempt, attempt + 1} & slow_attempts
+    }
 
 
 def check_average(history):
@@ -76,10 +97,12 @@ def check_average(history):
                 yield f"survivor {site_id} of version {version} never trained on its base"
         if version and version not in comparisons and entry["seen_at"] <= end:
             yield f"version {version} was never downloaded and compared"
+    slow_link_versions = list_slow_link_versions(history)
     for record in history.list_events("comparison"):
         version = record["version"]
-        floor = get_accuracy_floor(history, version)
         for name, result in record.get("tensors", {}).items():
+            may_be_narrow = name == LARGE_TENSOR_NAME and version in slow_link_versions
+            floor = SLOW_LINK_ACCURACY_FLOOR if may_be_narrow else ACCURACY_FLOOR
             magnitude = result["magnitude"]
             limit = entries[version]["error_bound"] if result["magnitude"] else 0
             tensor_limit = min(floor * magnitude, result.get("tensor_error_bound", limit))
@@ -121,11 +144,17 @@ def check_share_separation(history):
 def check_report_sums(history):
     """P3: a run opens each report sum for one set of min_survivors or more, and has one plan.
 
-    Uploads are masked with the bound sum's set, or under an early plan with one superset of it.
+    Uploads are masked with the bound sum's set. The only permitted superset is the report's
+    participants, in a run whose audit lines show an early plan.
     """
     minimum = history.get_min_survivors()
     early_runs = history.get_early_runs()
     samples = {record["run"]: record["sample"] for record in history.audit if "sample" in record}
+    early_masking_sets = {
+        (record["client"], record["run"]): record["participants"]
+        for record in history.audit
+        if record["event"] == "report" and record["run"] in early_runs
+    }
     values = defaultdict(set)
     for record in history.audit:
         if record["event"] in ("size_sum", "bound_sum"):
@@ -135,7 +164,7 @@ def check_report_sums(history):
                 yield f"attempt {record['attempt']} has a {record['event']} of {count} sites"
         elif record["event"] == "upload":
             values[record["run"], "participants"].add(record["participants"])
-            if record["run"] not in early_runs:
+            if record["participants"] != early_masking_sets.get((record["client"], record["run"])):
                 values[record["run"], "bound_sum"].add(record["participants"])
             values[record["run"], "encoding_digest"].add(record["encoding_digest"])
     for (run, name), distinct in values.items():
@@ -200,23 +229,32 @@ def check_thresholds(history):
 
 
 def check_deadlines(history):
-    """P4: an attempt is never finished after its deadline. Clock faults are exempt."""
-    deadlines = {
-        (status["attempt"]["attempt"]): status["attempt"]["deadline"]
-        for status in history.get_statuses()
-        if status["attempt"]
-    }
+    """P4: an attempt is never finished after its deadline. Clock faults are exempt.
+
+    The status polls miss short attempts. An attempt opens before its first `keys` line, so that
+    line's time plus round_seconds is an upper bound of every attempt's deadline.
+    """
+    round_seconds = history.get_round_seconds()
+    deadlines = defaultdict(list)
+    for status in history.get_statuses():
+        if status["attempt"]:
+            deadlines[status["attempt"]["attempt"]].append(status["attempt"]["deadline"])
     attempts = defaultdict(int)
     for record in history.audit:
-        if record["event"] == "reveal":
+        if record["event"] == "keys":
+            deadlines[record["attempt"]].append(record["time"] + round_seconds)
+        elif record["event"] == "reveal":
             version = record["base_version"] + 1
             attempts[version] = max(attempts[version], record["attempt"])
     for version, entry in history.get_entries().items():
-        start = entry["seen_at"] - history.get_round_seconds()
+        start = entry["seen_at"] - round_seconds
         if any(f.kind == "clock" for f in history.get_overlapping_faults(start, entry["seen_at"])):
             continue
-        deadline = deadlines.get(attempts[version])
-        if deadline and entry["published_at"] > deadline:
+        deadline = min(deadlines[attempts[version]], default=None)
+        if deadline is None:
+            if version:
+                yield f"the record has no deadline for version {version}"
+        elif entry["published_at"] > deadline:
             yield f"version {version} was published {entry['published_at'] - deadline:.1f} s late"
 
 
@@ -300,8 +338,7 @@ def check_live_sites_counted(history):
 
 def check_committed_uploads(history):
     """P6: a site that was told "committed" is a survivor if that attempt published."""
-    runs = {(r["attempt"], r["base_version"] + 1) for r in history.audit if r["event"] == "keys"}
-    last_attempts = {version: attempt for attempt, version in sorted(runs)}
+    last_attempts = history.get_final_attempts()
     survivors = {
         last_attempts.get(version): entry["survivors"]
         for version, entry in history.get_entries().items()
