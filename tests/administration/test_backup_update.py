@@ -10,15 +10,16 @@ from msgspec.structs import replace
 from secagg.administration.authority.record import Authority
 from secagg.administration.backups.directory import Backup
 from secagg.administration.backups.history import list_manifests, read_history
-from secagg.administration.backups.update import update_backup
+from secagg.administration.backups.update import _BackupRun, update_backup
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.queries.failover import MissingFileError
+from secagg.administration.queries.failover import ArchiveOutageError, MissingFileError
 from secagg.administration.queries.watermark import Watermark
 from secagg.cluster.rebuild_rules import create_recovery_id
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
+from secagg.protocol.archive import GROUP_SIZE
 from secagg.protocol.rounds.state import get_audit_key, get_version_key
 from secagg.protocol.signed_base import sign_base
-from secagg.protocol.wire import BlobRef
+from secagg.protocol.wire import BlobRef, create_blob_ref
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import write_state_file
 from secagg.storage.history import read_intact_blob
@@ -278,3 +279,33 @@ def test_roster_that_the_backup_and_the_cluster_lacked_is_copied_later(client, b
 
     assert run_backup(client, backup).incomplete_versions == []
     assert backup.read_index().rosters == (roster,)
+
+
+@pytest.mark.parametrize(
+    ("failing_groups", "expected_groups", "expected_failure_count"),
+    [({0}, {1, 2, 3, 4, 5}, 1), ({0, 1, 3, 4}, {2, 5}, 4), (set(range(6)), set(), 3)],
+)
+def test_unreadable_archived_file_omits_only_its_group(
+    client, backup, failing_groups, expected_groups, expected_failure_count
+):
+    """Each failure takes a whole timeout, so an outage of all groups ends the requests."""
+    failed_versions, copied_groups = [], set()
+
+    async def download_blob(version, kind, blob, file):
+        if version // GROUP_SIZE in failing_groups:
+            failed_versions.append(version)
+            raise ArchiveOutageError("no bucket supplies the file")
+        file.write(bytes([version]))
+
+    async def copy_blobs():
+        run = _BackupRun(client, backup, None, False)
+        run._archived_groups = ((0, 6),)
+        for version in range(1, 6 * GROUP_SIZE, GROUP_SIZE // 2):
+            if await run._copy_blob(version, "delta", create_blob_ref(1, bytes([version]))):
+                copied_groups.add(version // GROUP_SIZE)
+
+    client.download_blob = download_blob
+    backup.blobs.directory.mkdir(parents=True)
+    asyncio.run(copy_blobs())
+
+    assert (copied_groups, len(failed_versions)) == (expected_groups, expected_failure_count)

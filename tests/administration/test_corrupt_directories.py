@@ -9,11 +9,13 @@ import pytest
 
 from secagg.administration.backups.directory import Backup
 from secagg.administration.recovery.recover import recover_from_disk
+from secagg.errors import ConfigurationError
 from secagg.storage.blobs import BlobStore
 from secagg.storage.history import read_intact_blob
 from tests.administration.test_backup_update import MockClient, run_backup
 from tests.administration.test_ledger_damage import run_recover, run_restore
 from tests.deterministic.supervised.test_restarts import fail_lookups
+from tests.support.directories import hash_files
 from tests.support.ledger_files import read_stored_state
 
 
@@ -39,7 +41,7 @@ def test_command_replaces_a_corrupt_directory(client, backup, monkeypatch, comma
     else:
         findings = run_restore(backup, node).later_data or ""
 
-    assert ("e2fsck" in findings) == (name == "ledger")
+    assert ("e2fsck" in findings) == (name == "ledger" or command == "recover")
     assert read_stored_state(node).head == head.data
     assert read_intact_blob(BlobStore(node.blob_directory), head.manifest.model)
     assert len(list(path.parent.glob(f"corrupt-{path.name}-*"))) == 1
@@ -54,6 +56,27 @@ def test_corrupt_ledger_stays_until_the_operator_confirms(client, backup, monkey
         asyncio.run(recover_from_disk(client.node, None, [backup.path], refuse_findings))
 
     assert read_stored_state(client.node).head == client.items[-1].data
+
+
+@pytest.mark.parametrize("name", ["blobs", "blobs/0"])
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_corrupt_blobs_stay_until_the_operator_confirms(
+    client, backup, monkeypatch, name, has_backup
+):
+    path = client.node.data_directory / name
+    expected_inode, expected_hashes = path.stat().st_ino, hash_files(path)
+
+    def refuse_findings(findings):
+        assert path.stat().st_ino == expected_inode  # The command may be killed at its prompt.
+        raise ConfigurationError(" ".join(findings.losses))
+
+    with monkeypatch.context() as patch, pytest.raises(ConfigurationError, match="e2fsck"):
+        fail_lookups(patch, path)
+        sources = [backup.path] * has_backup
+        asyncio.run(recover_from_disk(client.node, None, sources, refuse_findings))
+
+    assert path.stat().st_ino == expected_inode and hash_files(path) == expected_hashes
+    assert not list(path.parent.glob("corrupt-*"))
 
 
 def test_recover_keeps_the_blobs_of_a_directory_that_only_fails_to_list(client, monkeypatch):

@@ -1,6 +1,7 @@
 """A recovery takes effect once, and not beside a serving majority."""
 
 import asyncio
+import signal
 
 import msgspec
 import pytest
@@ -441,3 +442,19 @@ def test_two_snapshots_from_after_the_third_replica_stopped_lose_no_write(replic
 
     wait_until(lambda: has_lost_majority() or stopped.find_process("etcd"), "they decide")
     assert has_lost_majority()
+
+
+def test_clean_stop_writes_the_mark(replicas):
+    preamble = "from secagg.cluster import member\nmember._RECORD_POLL_SECONDS = 3600\n"
+    start_replicas(*replicas, preamble=preamble)
+    assert_all_are_voters(replicas, {})
+    replica = replicas[0]
+    replica.write_value("key", b"acknowledged")
+    written_id = replica.ledger.read_released()
+
+    replica.send_signal(signal.SIGTERM)
+
+    path = get_mark_path(replica.directory)
+    wait_until(path.exists, "the replica has written its mark")
+    mark = msgspec.msgpack.decode(read_state_file(path), type=Acknowledgements)
+    assert mark.entry_ids[0][1] >= written_id

@@ -10,9 +10,11 @@ import pytest
 
 from secagg.cluster.copied_entries import record_copied_entries, undo_uncommitted_copy
 from secagg.cluster.disk_evidence import DiskEvidence
+from secagg.cluster.rebuild_rules import LedgerSummary
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.storage.files import read_birth_time_ns, sync_directory
 from secagg.storage.ledger.directory import open_node_ledger
+from secagg.storage.ledger.entry import Entry
 from tests.deterministic.federation import Layout, write_federation
 from tests.support.corruption import corrupt_directory
 
@@ -55,6 +57,28 @@ def test_restored_files_are_a_copy_even_with_their_inode_numbers(node, tmp_path,
     )
 
     assert ReplicaDisk(node).create_summary().is_copy
+
+
+@pytest.mark.parametrize(
+    ("histories", "is_rolled_back"),
+    [
+        ([()], True),
+        ([(), (b"a",)], True),
+        ([], False),
+        ([(b"a",), (b"a", b"b")], False),
+        ([(b"a",), (b"a", b"b", b"c")], False),
+        ([(b"a",), (b"a", b"c")], False),
+        ([(b"c",)], False),
+    ],
+)
+def test_mark_reveals_only_a_disk_from_before_its_recovery(node, histories, is_rolled_back):
+    """The recovery `c` stands for a later `recover`, `restore` or downgrade."""
+    evidence = DiskEvidence(node)
+    entry_id = Entry(generation=5, offset=3).id
+    evidence.record_acknowledgements((b"a", b"b"), {node.config.name: entry_id})
+    headers = tuple(Entry(generation=1, offset=2, recovery_ids=ids).header for ids in histories)
+
+    assert evidence.add_findings(LedgerSummary(headers=headers), None).is_copy == is_rolled_back
 
 
 RESTORE_COMMANDS = [

@@ -18,9 +18,15 @@ from secagg.cluster.etcd_process import (
     get_local_gateway_url,
     start_etcd,
 )
+from secagg.cluster.high_water_mark import get_mark_path, write_mark
 from secagg.cluster.membership import list_members, remove_member
 from secagg.cluster.migration.export import DamagedStoreError
-from secagg.cluster.migration.files import get_etcd_directory, get_guard_path, has_released_store
+from secagg.cluster.migration.files import (
+    get_etcd_directory,
+    get_guard_path,
+    has_released_store,
+    replace_released_store,
+)
 from secagg.cluster.migration.guards import (
     Guard,
     select_current_guards,
@@ -303,6 +309,30 @@ def test_restore_discards_no_store_that_its_operator_has_not_given_up(
         wait_until(open_node_ledger(node).read_released, f"{node.config.name} has a ledger")
         assert (read_stored_state(node).head_manifest.version == HEAD_VERSION) == keeps_stores
         assert ("secagg/last-write" in read_all_records(node)) == (has_own_store and keeps_stores)
+
+
+def test_repeated_restore_keeps_the_acceptance_of_the_first(extract_federation):
+    deployment = extract_federation(3, 3)
+    restored, *others = deployment.cluster.nodes.values()
+    for _ in range(2):
+        run_command(
+            "restore", deployment.path / "backup", restored.path, "--yes", "--accept-disclosure"
+        )
+
+    deployment.cluster.start_all_nodes()
+
+    for node in others:
+        wait_until(open_node_ledger(node).read_released, f"{node.config.name} has a ledger")
+        assert not has_released_store(node)
+
+
+def test_migration_deletes_the_mark_from_before_a_downgrade(tmp_path):
+    node = extract_archive(tmp_path, 3, 3).node_directories[0]
+    write_mark(get_mark_path(node), b"")
+
+    replace_released_store(node, [])
+
+    assert not get_mark_path(node).exists()
 
 
 @pytest.mark.xfail(

@@ -13,7 +13,7 @@ import functools
 import os
 import threading
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -83,6 +83,21 @@ def _is_backdated(path: Path, min_birth_time_ns: int = 0) -> bool:
     return False
 
 
+def _add_mark(stored: Acknowledgements, mark: Acknowledgements) -> Acknowledgements:
+    if stored.entry_ids and stored.recovery_ids != mark.recovery_ids:
+        return stored
+    entry_ids = dict(sorted((*stored.entry_ids, *mark.entry_ids)))  # The higher stays.
+    return Acknowledgements(mark.recovery_ids, tuple(entry_ids.items()))
+
+
+def _precedes_recovery(headers: Collection[EntryHeader], mark: Acknowledgements) -> bool:
+    """Whether the replica has run after a recovery of which no entry in `headers` knows.
+
+    A later `recover` or `restore`, also in a downgrade, adds a recovery ID that `mark` lacks.
+    """
+    return bool(headers) and all(set(item.recovery_ids) < {*mark.recovery_ids} for item in headers)
+
+
 class DiskEvidence:
     """The methods that read or write a file block, and may run in any thread."""
 
@@ -138,21 +153,25 @@ class DiskEvidence:
         with self._record_lock:
             record = self._read_record()
             is_copy = self._is_copy(record)
+        mark = self._read_mark()
         return replace(
             summary,
             is_verified=confirmations is not None and confirmations.is_stored(summary.headers),
-            is_copy=is_copy,
-            acknowledgements=self._add_mark(record.acknowledgements),
+            is_copy=is_copy or _precedes_recovery(summary.headers, mark),
+            acknowledgements=_add_mark(record.acknowledgements, mark),
         )
 
-    def _add_mark(self, stored: Acknowledgements) -> Acknowledgements:
+    def _read_mark(self) -> Acknowledgements:
         """The mark outlasts a rollback of the data directory alone."""
         with contextlib.suppress(OSError, CorruptFileError, msgspec.DecodeError):
-            mark = msgspec.msgpack.decode(read_state_file(self._mark_path), type=Acknowledgements)
-            if not stored.entry_ids or stored.recovery_ids == mark.recovery_ids:
-                entry_ids = dict(sorted((*stored.entry_ids, *mark.entry_ids)))  # The higher stays.
-                return Acknowledgements(mark.recovery_ids, tuple(entry_ids.items()))
-        return stored
+            return msgspec.msgpack.decode(read_state_file(self._mark_path), type=Acknowledgements)
+        return Acknowledgements()
+
+    def store_final_mark(self) -> None:
+        """For a stop. It does not access the data directory, which may hang."""
+        if entry_id := self.acknowledged_entry.read_id():
+            mark = Acknowledgements(self._recovery_ids, ((self._name, entry_id),))
+            write_mark(self._mark_path, msgspec.msgpack.encode(_add_mark(mark, self._read_mark())))
 
     def _read_record(self) -> _Record:
         with contextlib.suppress(FileNotFoundError, CorruptFileError, msgspec.DecodeError):

@@ -68,6 +68,7 @@ class ReplicaMember:
 
     async def run_forever(self) -> NoReturn:
         async with contextlib.AsyncExitStack() as stack:
+            stack.callback(self._disk.evidence.store_final_mark)
             stack.push_async_callback(self._peers.close)
             stack.push_async_callback(self._gateway.close)
             await stack.enter_async_context(

@@ -69,7 +69,10 @@ class LedgerSummary(msgspec.Struct, frozen=True, kw_only=True):
     is_verified: bool = False
     """Its supervisor remembers all that this replica has confirmed, and the disk still has that."""
     is_copy: bool = False
-    """The files have been copied, as from a backup, since the replica last caught up."""
+    """The files have been copied, as from a backup, since the replica last caught up.
+
+    It is also set if they are from before a recovery after which the replica has run.
+    """
     highest_id: EntryId | None = None
     """The highest entry of which the disk has a trace, intact or not."""
     acknowledgements: Acknowledgements = Acknowledgements()

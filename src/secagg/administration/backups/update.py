@@ -32,7 +32,7 @@ from secagg.cluster.rebuild_rules import is_recovery_entry
 from secagg.errors import ConfigurationError, ProtocolError, UnavailableError
 from secagg.identity.revocations import load_revocations
 from secagg.protocol import chain, wire
-from secagg.protocol.archive import GroupRanges, is_version_archived
+from secagg.protocol.archive import GROUP_SIZE, GroupRanges, is_version_archived
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.membership import Roster, verify_policy, verify_roster
@@ -105,6 +105,28 @@ class _DiscardedJobError(Exception):
         self.job = job
 
 
+class _ArchiveFailures:
+    """Limits the requests for archived files, because each failure takes a whole timeout."""
+
+    _MAX_CONSECUTIVE_COUNT = 3
+
+    def __init__(self) -> None:
+        self.first_error: str | None = None
+        self.consecutive_count = 0
+        """The groups that have failed since the last archived file that the backup has."""
+        self._failed_groups: set[tuple[str, int]] = set()
+
+    def record_error(self, job: str, version: int, error: ArchiveOutageError) -> None:
+        self.first_error = self.first_error or str(error)
+        self.consecutive_count += 1
+        self._failed_groups.add((job, version // GROUP_SIZE))
+
+    def should_skip(self, job: str, version: int) -> bool:
+        """The later versions of a group depend on its failed file, but other groups do not."""
+        is_outage = self.consecutive_count >= self._MAX_CONSECUTIVE_COUNT
+        return is_outage or (job, version // GROUP_SIZE) in self._failed_groups
+
+
 class _BackupRun:
     """One job in a run of `update_backup`. A file that the cluster has lost does not end it.
 
@@ -130,7 +152,7 @@ class _BackupRun:
         )
         self._downloaded_count = 0
         self._archived_groups: GroupRanges = ()
-        self._archive_errors: list[str] = []
+        self._archive_failures = _ArchiveFailures()
         """The jobs of a run share it."""
 
     async def run(self, report_progress: ProgressCallback) -> BackupReport:
@@ -185,7 +207,7 @@ class _BackupRun:
         )
         self._backup.write_index(index)
         chain_copy.mark_released()
-        archive_error = next(iter(self._archive_errors), None)
+        archive_error = self._archive_failures.first_error
         return replace(reports.pop(DEFAULT_JOB), other_jobs=reports, archive_error=archive_error)
 
     def _create_job_run(self, job: str) -> "_BackupRun":
@@ -194,7 +216,7 @@ class _BackupRun:
             self._client.select_job(job), self._backup.select_job(job), previous, self._is_full
         )
         run._missing_rosters = self._missing_rosters  # A request for one takes a whole timeout.
-        run._archive_errors = self._archive_errors
+        run._archive_failures = self._archive_failures
         return run
 
     async def _fetch_head(self, stored_entry: Entry | None) -> EncodedManifest:
@@ -445,22 +467,23 @@ class _BackupRun:
         self, version: int, kind: Literal["model", "delta", "base", "frozen"], blob: BlobRef
     ) -> bool:
         """Return False if neither the backup nor the cluster has the file."""
-        store = self._backup.blobs
-        if self._has_blob(store, blob):
-            return True
+        store, failures = self._backup.blobs, self._archive_failures
         is_archived = blob.attempt and is_version_archived(self._archived_groups, version)
-        if is_archived and self._archive_errors:  # Each request would take a whole timeout.
-            return False
-        file = io.BytesIO()
-        try:
-            await self._client.download_blob(version, kind, blob, file)
-        except MissingFileError:
-            return False
-        except ArchiveOutageError as error:
-            self._archive_errors.append(str(error))
-            return False
-        _write_protected(store, blob, file.getbuffer())
-        self._downloaded_count += 1
+        if not self._has_blob(store, blob):
+            if is_archived and failures.should_skip(self._backup.job, version):
+                return False
+            file = io.BytesIO()
+            try:
+                await self._client.download_blob(version, kind, blob, file)
+            except MissingFileError:
+                return False
+            except ArchiveOutageError as error:
+                failures.record_error(self._backup.job, version, error)
+                return False
+            _write_protected(store, blob, file.getbuffer())
+            self._downloaded_count += 1
+        if is_archived:
+            failures.consecutive_count = 0
         return True
 
 

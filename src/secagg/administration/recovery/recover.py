@@ -32,7 +32,7 @@ from secagg.administration.recovery.continuation import (
     open_job_blobs,
     prepare_continuation,
 )
-from secagg.administration.recovery.corrupt_blobs import replace_corrupt_blob_directories
+from secagg.administration.recovery.corrupt_blobs import BlobReplacement
 from secagg.administration.recovery.discarded_versions import DiscardVersions, complete_discards
 from secagg.administration.recovery.offered_files import copy_offered_files
 from secagg.administration.recovery.source_history import SourceHistory, read_source_history
@@ -147,13 +147,14 @@ async def recover_from_disk(
             choice = await choose_history(preview, pool, survey, summaries, file_ids, request)
             source = choice.history
             other_summaries = [*survey.peer_summaries.values(), *summaries.values()]
-            for job in source.states:
-                replace_corrupt_blob_directories(node, job, source.list_manifests(job))
-            read_backs = await copy_offered_files(node, source, version, source_paths)
-            continuation = await prepare_continuation(
-                node, choice, version, survey, source.iterate_entries
-            )
-            losses = [*choice.losses, *continuation.losses]
+            replacement = stack.enter_context(contextlib.closing(BlobReplacement()))
+            with replacement.open_preview(node, source):
+                read_backs = await copy_offered_files(node, source, version, source_paths)
+                continuation = await prepare_continuation(
+                    node, choice, version, survey, source.iterate_entries
+                )
+                roster = read_intact_blob(BlobStore(node.blob_directory), source.federation.roster)
+            losses = [*choice.losses, *continuation.losses, *replacement.list_losses()]
             if migration.has_corrupt_ledger:
                 losses.append(f"{migration.describe_corrupt_ledger()}.")
             discards = [
@@ -164,11 +165,11 @@ async def recover_from_disk(
             discards = complete_discards(
                 [*discards, *choice.discards], continuation.versions, accepts_disclosure
             )
-            roster = read_intact_blob(BlobStore(node.blob_directory), source.federation.roster)
             for discard in discards:
                 if discard.version != NO_VERSION and (kept := continuation.jobs.get(discard.job)):
                     discard.require_acceptance(node.config, kept.state.signed_policy, roster or b"")
             confirm(Findings(continuation.versions, discards, losses, survey.unreachable_names))
+            replacement.commit_changes()
             migration.commit_changes()
             return await _commit_recovery(
                 node, choice, continuation, survey, other_summaries, discards, read_backs

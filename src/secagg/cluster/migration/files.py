@@ -15,6 +15,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from secagg.cluster.corrupt_directories import is_accessible
+from secagg.cluster.high_water_mark import get_mark_path
 from secagg.configuration import NodeDirectory
 from secagg.storage.blobs import BlobStore
 from secagg.storage.files import create_directory, sync_directory
@@ -76,6 +77,9 @@ def create_work_directory(node: NodeDirectory) -> Iterator[Path]:
 
 def replace_released_store(node: NodeDirectory, entries: Sequence[Entry]) -> None:
     """Install a ledger whose released head is the last of `entries`, or an empty ledger."""
+    if is_accessible(get_etcd_directory(node)):  # A mark is then from before a downgrade.
+        with contextlib.suppress(OSError):
+            get_mark_path(node).unlink()
     with create_work_directory(node) as path:
         ledger = LedgerDirectory(path / "ledger", has_two_copies=True)
         ledger.write_entries(entries)

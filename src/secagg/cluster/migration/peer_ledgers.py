@@ -4,7 +4,7 @@ A ledger may be left over from an earlier upgrade, after which the previous rele
 again. So one replica's ledger alone is never a reason to give up a store.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -61,18 +61,17 @@ def has_outlived_stores(head: Entry, guards: Mapping[str, Guard]) -> bool:
     )
 
 
-def is_store_discarded(recovery: Entry, written_at: float) -> bool:
-    """Whether the operator of `recovery` has given up a store whose log ends at that Unix time.
+def find_discard_time(chain: Iterable[Entry]) -> float:
+    """Return the Unix time up to which a recovery in `chain` has given up the stores, or 0.
 
     No command can read a stopped store. Only one that runs beside such a store asks the operator to
     give up versions of an unknown number, and that covers none which were published afterwards.
     """
     prefix = get_audit_key(0).rstrip("0")
-    values = (value for key, value in recovery.records.items() if key.startswith(prefix))
-    return any(
-        record.values.get("newest_version", 0) is None and written_at <= record.time
-        for record in (wire.decode(value, AuditRecord) for value in values)
-    )
+    items = (item for entry in chain for item in entry.records.items())
+    records = (wire.decode(value, AuditRecord) for key, value in items if key.startswith(prefix))
+    times = (record.time for record in records if record.values.get("newest_version", 0) is None)
+    return max(times, default=0.0)
 
 
 def complete_export(

@@ -49,9 +49,9 @@ from secagg.cluster.migration.log_position import read_log_position
 from secagg.cluster.migration.peer_ledgers import (
     StorePosition,
     complete_export,
+    find_discard_time,
     has_outlived_stores,
     is_current_export,
-    is_store_discarded,
     require_ledger_version,
 )
 from secagg.cluster.peer_messages import Request
@@ -65,7 +65,7 @@ from secagg.identity.tls import create_peer_client_context, create_peer_server_c
 from secagg.logs import warn_once
 from secagg.storage.etcd_gateway import EtcdGateway
 from secagg.storage.ledger.chain import select_head
-from secagg.storage.ledger.entry import Entry
+from secagg.storage.ledger.entry import Entry, EntryId
 
 logger = logging.getLogger(__name__)
 
@@ -128,6 +128,7 @@ class ReplicatedMigration:
         self._report = MigrationReport(guard, has_log, log_position, position)
         self._ledger_names: list[str] = []
         """The peers that had a ledger in the last survey."""
+        self._discard_times: dict[EntryId, float] = {}
         self._exit_count = 0
         self._peers = PeerClient(node.config, create_peer_client_context(node))
 
@@ -180,7 +181,7 @@ class ReplicatedMigration:
             self._ledger_names = sorted(ledgers)
             head = await self._fetch_head(ledgers)
             has_majority = len(ledgers) >= get_majority_size(len(self._replica_names))
-            if head is not None and not has_majority and self._is_store_unreviewed(head):
+            if head is not None and not has_majority and await self._is_store_unreviewed(head):
                 self._report_unreviewed_store()
                 await asyncio.sleep(_POLL_SECONDS)
                 continue
@@ -204,11 +205,15 @@ class ReplicatedMigration:
             elif entries := await self._run_released_cluster(reports, summaries):
                 return complete_export(entries, _get_positions(reports), ledgers.values())
 
-    def _is_store_unreviewed(self, head: Entry) -> bool:
+    async def _is_store_unreviewed(self, head: Entry) -> bool:
+        """A repeated command finds no store any more, but keeps the first one's audit record."""
         if not (is_recovery_entry(head.header) and self._report.has_log):
             return False
+        if head.id not in self._discard_times:
+            chain = await self._copy_chain(head, self._ledger_names)
+            self._discard_times[head.id] = find_discard_time(chain)
         paths = files.get_etcd_directory(self._node).glob(_LOG_PATTERN)
-        return not is_store_discarded(head, max(path.stat().st_mtime for path in paths))
+        return max(path.stat().st_mtime for path in paths) > self._discard_times[head.id]
 
     def _report_unreviewed_store(self) -> None:
         names = ", ".join(self._ledger_names)

@@ -1,0 +1,15 @@
+# LOSS-122: several replicas ignored their marks after a rollback to before a recovery
+
+**Found by** an independent test of 4c12207b. Three replicas served version 2 after they had published version 5.
+
+**Cause.** The entry IDs of two histories are not comparable, so a mark with other recovery IDs was ignored.
+
+**Fix.** A disk counts as a copy if the mark's recovery IDs strictly include those of each of its entries (`_precedes_recovery`). Every later `recover` or `restore` adds a random ID,
+so neither they nor an undo or a return to 0.4.0 meet the condition. A rule in `list_rolled_back_names` was rejected: it would compare with the cluster's head,
+and would also read `data/disk-evidence`, which a downgrade keeps.
+
+A return to 0.3.0 and a second upgrade give a ledger without recovery IDs, beside the old mark. So the migration of an etcd store deletes the mark.
+
+**Limit.** A snapshot from before the migration looks like such a return, and the marks do not reveal it (LOSS-94).
+
+**Tests.** `test_mark_reveals_only_a_disk_from_before_its_recovery` and `test_migration_deletes_the_mark_from_before_a_downgrade`.
