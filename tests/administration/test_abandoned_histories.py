@@ -2,14 +2,20 @@
 
 import re
 import shutil
+from unittest import mock
 
 import pytest
 
 from secagg.administration.backups.directory import Backup
 from secagg.administration.recovery import continuation
+from secagg.administration.recovery.discarded_versions import complete_discards
 from secagg.administration.recovery.source_history import index_commands
 from secagg.errors import ConfigurationError
 from secagg.protocol.archive import ArchiveMode, ArchivePolicy
+from secagg.protocol.operations import AuditRecord
+from secagg.storage.archive.buckets import BucketLoader, LostBlobError
+from secagg.storage.archive.destination import DestinationError
+from secagg.storage.blobs import BlobStore
 from tests.administration.test_backup_update import MockClient, run_backup
 from tests.administration.test_discarded_histories import (
     EARLIER_VERSION,
@@ -142,3 +148,94 @@ def test_acceptance_without_a_discard_is_recorded(node):
     run_recover(node, accepts_disclosure=True)
 
     assert list_discarded_ranges(node) == [(HEAD_VERSION, HEAD_VERSION)]
+
+
+@pytest.mark.parametrize(
+    ("requested", "commands", "expected_jobs"),
+    [
+        (None, [], ["default", "second"]),
+        ({"second": 0}, [], ["second"]),
+        (None, ["DiscardVersions"], ["second"]),
+        ({"default": 3, "second": 0}, ["DiscardVersions"], ["second"]),
+        (None, ["DiscardVersions", "ChangeMembership"], ["default", "second"]),
+    ],
+)
+def test_repeated_acceptance_covers_no_further_job(requested, commands, expected_jobs):
+    fields = {"time": 0.0, "operator": "", "key_fingerprint": ""}
+    values = {"job": "second", "version": 0, "newest_version": 1}
+    records = [
+        AuditRecord(sequence_number=index, command=command, values=values, **fields)
+        for index, command in enumerate(commands)
+    ]
+
+    discards = complete_discards([], {"default": 3, "second": 0}, requested, records, True)
+
+    assert [item.job for item in discards] == expected_jobs
+
+
+def test_group_leaves_the_archive_only_if_the_buckets_answer(client, node, monkeypatch):
+    policy = ArchivePolicy(serial=1, mode=ArchiveMode.MOVE)
+    write_logged_command(
+        node, "ChangeArchive", {}, archive_policy=policy, archived_groups=((0, 1),)
+    )
+    BlobStore(node.blob_directory).delete_blob(client.items[5].manifest.delta)
+    buckets = mock.AsyncMock()
+
+    assert "archive.json" in read_refusal(node, EARLIER_VERSION, accepts_disclosure=True)
+    monkeypatch.setattr(BucketLoader, "load_buckets", mock.AsyncMock(return_value=buckets))
+    buckets.read_blob.side_effect = DestinationError("connection refused")
+    assert "connection refused" in read_refusal(node, EARLIER_VERSION, accepts_disclosure=True)
+    buckets.read_blob.side_effect = LostBlobError("no such object")
+    assert "no such object" in run_recover(node, EARLIER_VERSION, accepts_disclosure=True)
+
+    assert read_stored_state(node).archived_groups == ()
+
+
+def restore_and_return(client, backup):
+    """The history of the restore has one other version, and every command in its log."""
+    run_restore(backup, node := client.node)
+    use_recovery(node)
+    publish_other_version(node)
+    run_recover(node, branch_name=read_branch_name(node), accepts_disclosure=True)
+    use_recovery(node)
+
+
+@pytest.mark.parametrize("expected_text", ["the tag production", "ChangeSettings"])
+def test_second_return_names_a_command_that_the_restore_undid(
+    client, node, tmp_path, expected_text
+):
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    if "tag" in expected_text:
+        write_tag_command(client, "production", 1)
+    else:
+        write_logged_command(node, "ChangeSettings", {"round_seconds": 61})
+    restore_and_return(client, backup)
+
+    assert f"1 command(s) ({expected_text})" in read_refusal(node, None, [get_forks_path(node)])
+
+
+def test_second_return_keeps_an_archive_command_that_the_restore_undid(client, node, tmp_path):
+    policy = ArchivePolicy(serial=1, mode=ArchiveMode.MOVE)
+    write_logged_command(node, "ChangeArchive", {}, archive_policy=policy)
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    policy = ArchivePolicy(serial=2, mode=ArchiveMode.RECALL)
+    write_logged_command(node, "ChangeArchive", {}, archive_policy=policy)
+    restore_and_return(client, backup)
+
+    run_recover(node, None, [get_forks_path(node)])
+
+    assert (read_version(node), read_stored_state(node).archive_policy) == (
+        HEAD_VERSION + 1,
+        policy,
+    )
+
+
+def test_restore_names_a_command_that_its_backup_has_only_as_undone(client, node, tmp_path):
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    write_tag_command(client, "production", 1)
+    run_restore(backup, node)
+    use_recovery(node)
+    run_backup(client, backup := Backup(tmp_path / "second-backup"))
+    run_recover(node, None, [get_forks_path(node)])
+
+    assert "the tag production" in run_restore(backup, node).later_data

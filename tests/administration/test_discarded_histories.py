@@ -400,12 +400,17 @@ def test_restore_names_a_peers_commands_and_keeps_its_spending(client, node, tmp
     assert expected_records.items() <= read_all_records(node).items()
 
 
-@pytest.mark.parametrize("successor", ["command", "version"])
+@pytest.mark.parametrize("successor", ["incarnation", "command", "version"])
 def test_refusal_names_the_branch_with_the_discarded_commands(client, node, tmp_path, successor):
     run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
     write_tag_command(client, "production", 1)
     run_restore(backup, node)
     use_recovery(node)
+    if successor == "incarnation":  # The restart's `authority sync` alone causes no refusal.
+        write_logged_command(node, "ChangeMembership", {"incarnation": 1})
+        assert not run_recover(node, None, [get_forks_path(node)])
+        assert "production" in read_stored_state(node).tags
+        return
     if successor == "command":
         write_logged_command(node, "ChangeMembership", {"sample_size": 3})
     else:

@@ -61,6 +61,11 @@ class JobDeployment:
         np.testing.assert_allclose(load_file(self.path / "model")["weight"], expected, atol=1e-3)
 
 
+def list_accepted_jobs(node):
+    states = read_disk_states(open_node_ledger(node), read_head(node))
+    return [job for job, item in states.items() if item.retry.accepts_unknown_results]
+
+
 @pytest.fixture(params=[DEFAULT_JOB, test_jobs.JOB])
 def federation(request, create_deployment):
     return JobDeployment(create_deployment(), request.param)
@@ -83,8 +88,9 @@ def test_discard_keeps_the_revert_and_the_tag_and_can_be_undone(federation, tmp_
     )
     options = ("--version", f"{job}=2", "--yes", "--accept-disclosure")
     output = run_command(*arguments, node.path, *options).stdout
-    states = read_disk_states(open_node_ledger(node), read_head(node))
-    assert [key for key, item in states.items() if item.retry.accepts_unknown_results] == [job]
+    assert list_accepted_jobs(node) == [job]
+    run_command(*arguments, node.path, *options)
+    assert list_accepted_jobs(node) == [job]
     federation.restart_cluster(" ".join(output.split()))
 
     assert federation.read_job_output("model", "tags") == {"production": 1}

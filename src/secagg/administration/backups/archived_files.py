@@ -19,6 +19,7 @@ from secagg.protocol.archive import (
     list_archived_versions,
     list_groups,
 )
+from secagg.protocol.jobs import format_job_suffix
 from secagg.protocol.manifest import Manifest
 from secagg.protocol.rounds.state import ClusterState, get_version_key
 from secagg.storage.archive.buckets import BucketLoader, Buckets, LostBlobError
@@ -126,9 +127,12 @@ async def read_back_manifests(
 
 
 async def recall_blobs(
-    node: NodeDirectory, job: str, store: BlobStore, manifests: Iterable[Manifest]
+    node: NodeDirectory, job: str, store: BlobStore, manifests: Sequence[Manifest]
 ) -> str | None:
-    """Copy the archived files that `store` lacks from the buckets. Describe the first failure."""
+    """Copy the archived files that `store` lacks. Describe the first one that no bucket has.
+
+    The versions then leave the archive, so raise `ConfigurationError` if a bucket may have a file.
+    """
     loader, failure = BucketLoader(node), None
     for blob in map_blob_versions(manifests):
         if read_intact_blob(store, blob) is None:
@@ -138,5 +142,10 @@ async def recall_blobs(
             except LostBlobError as error:
                 failure = failure or str(error)
             except (ConfigurationError, UnavailableError) as error:
-                return failure or str(error)
+                raise ConfigurationError(
+                    f"version {manifests[-1].version}{format_job_suffix(job)} is archived, and "
+                    "nothing was changed, because its group must return to this disk, and the "
+                    f"archive cannot supply it: {error}. Correct that, or offer a backup with "
+                    "--from. If the buckets are permanently lost, name an empty one in archive.json"
+                ) from None
     return failure

@@ -80,6 +80,8 @@ def select_archive_policy(
     for other in abandoned:
         commands = (item.command for item in other.list_commands_beyond(chosen))
         policy = other.federation.archive_policy
-        if policy and (own_policy is None or ChangeArchive.__name__ in commands):
+        # A restore keeps an archive command in the log, but returns to the earlier serial.
+        is_later = policy and (own_policy is None or policy.serial > own_policy.serial)
+        if policy and (is_later or ChangeArchive.__name__ in commands):
             return policy
     return own_policy

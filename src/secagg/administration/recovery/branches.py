@@ -8,7 +8,10 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from secagg.administration.backups.version_selection import NO_VERSION, describe_versions
-from secagg.administration.recovery.later_records import describe_undone_records
+from secagg.administration.recovery.later_records import (
+    describe_undone_records,
+    list_undone_commands,
+)
 from secagg.administration.recovery.source_history import SourceHistory
 from secagg.cluster.rebuild_rules import is_recovery_entry
 from secagg.errors import ConfigurationError
@@ -96,8 +99,8 @@ def _has_surplus(branch: SourceHistory, current: SourceHistory) -> bool:
         return True
     return (
         branch.versions == current.versions
-        and branch.commands.keys() >= current.commands.keys()
         and _has_diverged(branch, current)
+        and not list_undone_commands(current, branch)
     )
 
 

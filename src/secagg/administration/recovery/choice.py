@@ -37,6 +37,7 @@ from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.protocol.archive import ArchivePolicy
 from secagg.protocol.jobs import format_job_suffix
+from secagg.protocol.operations import AuditRecord
 from secagg.protocol.privacy.spending import SPENDING_KEY_PREFIX
 from secagg.protocol.rounds.state import get_audit_key
 from secagg.storage.ledger.chain import knows_recoveries, select_head
@@ -61,6 +62,8 @@ class Choice:
     """It replaces that of `history`."""
     archived_versions: Mapping[str, set[int]] = field(default_factory=dict)
     """By job, the versions of `history` whose files an abandoned one has moved to the buckets."""
+    latest_commands: Collection[AuditRecord] = ()
+    """The command log of the highest entry, which may be that of an earlier invocation."""
 
 
 async def choose_history(
@@ -148,6 +151,7 @@ async def choose_history(
         abandoned_histories.list_foreign_discards(chosen, current, abandoned, histories.values()),
         abandoned_histories.select_archive_policy(chosen, abandoned),
         archived_versions,
+        highest.commands.values(),
     )
 
 

@@ -1,7 +1,8 @@
 """The commands that a recovery keeps in the log, although it undoes their effect.
 
 The log has the commands of several histories. So a history also has an empty record for each
-`ChangeTag` that it has not executed, which a later discard must not take for a tag's earlier value.
+command that it has not executed. A later discard must not take that for a tag's earlier value, and
+a return must not take it for a command that stays in effect.
 """
 
 from collections.abc import Mapping
@@ -10,6 +11,7 @@ from secagg.administration.backups.chain_copy import AUDIT_PREFIX
 from secagg.protocol import wire
 from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.operations import AuditRecord, ChangeTag
+from secagg.protocol.rounds.state import get_audit_key
 
 _UNDONE_PREFIX = "secagg/undone-commands/"
 _FIRST_MARKED_FORMAT_VERSION = 5
@@ -18,6 +20,11 @@ _FIRST_MARKED_FORMAT_VERSION = 5
 
 def _get_undone_key(audit_key: str) -> str:
     return _UNDONE_PREFIX + audit_key.removeprefix(AUDIT_PREFIX)
+
+
+def is_command_executed(records: Mapping[str, bytes], command: AuditRecord) -> bool:
+    """Whether the history with `records` has executed `command`, which is in its log."""
+    return _get_undone_key(get_audit_key(command.sequence_number)) not in records
 
 
 def _decode_tag_commands(records: Mapping[str, bytes]) -> dict[str, AuditRecord]:
@@ -29,9 +36,9 @@ def _decode_tag_commands(records: Mapping[str, bytes]) -> dict[str, AuditRecord]
 def select_foreign_records(
     offered_records: Mapping[str, bytes], own_records: Mapping[str, bytes]
 ) -> dict[str, bytes]:
-    """Return the `offered_records` that `own_records` lack, and mark their tag commands."""
+    """Return the `offered_records` that `own_records` lack, and mark their commands."""
     records = {key: value for key, value in offered_records.items() if key not in own_records}
-    return records | dict.fromkeys(map(_get_undone_key, _decode_tag_commands(records)), b"")
+    return records | {_get_undone_key(key): b"" for key in records if key.startswith(AUDIT_PREFIX)}
 
 
 def find_earlier_tag_version(

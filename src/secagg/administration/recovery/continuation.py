@@ -59,7 +59,7 @@ class JobContinuation:
     """The manifests that remain."""
     deleted_keys: Sequence[str]
     losses: Sequence[str]
-    """One sentence for each revert, replacement or tag that does not stay in force."""
+    """One sentence for each revert, replacement or tag that ends, and for lost archived files."""
 
 
 @dataclass(frozen=True)
@@ -210,6 +210,11 @@ async def _prepare_job(
             f"version {version}{format_job_suffix(job)} is archived, and nothing was changed, "
             f"because the archive cannot supply it: {archive_failure}. Correct that, or offer a "
             "backup with --from"
+        )
+    if archive_failure:
+        losses.append(
+            f"Versions{format_job_suffix(job)} leave the archive although the buckets in "
+            f"archive.json lack some of their files: {archive_failure}."
         )
     _prepare_head(node, manifests, state)
     return JobContinuation(state, items[: version + 1], deleted_keys, losses)

@@ -3,10 +3,15 @@
 Sites then train again from a model that they have already trained from, as after a revert.
 """
 
+import itertools
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 
-from secagg.administration.backups.version_selection import NO_VERSION
+from secagg.administration.backups.version_selection import (
+    NO_VERSION,
+    RequestedVersions,
+    map_requested_versions,
+)
 from secagg.configuration import NodeConfig
 from secagg.protocol.differencing import require_disclosure_acceptance
 from secagg.protocol.jobs import DEFAULT_JOB, format_job_suffix
@@ -59,20 +64,41 @@ class DiscardVersions:
 
 
 def complete_discards(
-    discards: Iterable[DiscardVersions], versions: Mapping[str, int], accepts_disclosure: bool
+    discards: Iterable[DiscardVersions],
+    versions: Mapping[str, int],
+    requested: RequestedVersions,
+    commands: Iterable[AuditRecord],
+    accepts_disclosure: bool,
 ) -> list[DiscardVersions]:
     """Return `discards` without duplicates, and with the operator's acceptance.
 
-    Without any discard, an acceptance can only concern versions that lost disks held. It then
-    covers each job of `versions`, and gets a record for each.
+    Without any discard, an acceptance concerns versions that lost disks held, and gets a record for
+    each job of `versions`. A repeated command has no discard either, and must not cover more jobs.
+    So `requested` limits the jobs, and so do the discards with which the log `commands` ends.
     """
     merged: dict[tuple[str, int], DiscardVersions] = {}
     for item in sorted(discards, key=lambda item: item.newest_version or 0):
         merged[item.job, item.version] = replace(item, accepts_disclosure=accepts_disclosure)
     if merged or not accepts_disclosure:
         return [merged[key] for key in sorted(merged)]
-    kept_items = ((job, version) for job, version in versions.items() if version != NO_VERSION)
-    return [DiscardVersions(version, version, True, job) for job, version in kept_items]
+    jobs, pending_heads = (
+        map_requested_versions(requested) or versions,
+        _find_pending_heads(commands),
+    )
+    return [
+        DiscardVersions(version, version, True, job)
+        for job, version in versions.items()
+        if version != NO_VERSION
+        and job in jobs
+        and (not pending_heads or (job, version) in pending_heads)
+    ]
+
+
+def _find_pending_heads(commands: Iterable[AuditRecord]) -> set[tuple[object, object]]:
+    """Return the job and the kept version of each discard that no `authority sync` has followed."""
+    records = sorted(commands, key=lambda item: item.sequence_number, reverse=True)
+    pending = itertools.takewhile(lambda item: item.command == DiscardVersions.__name__, records)
+    return {(item.values.get("job", DEFAULT_JOB), item.values["version"]) for item in pending}
 
 
 def is_version_discarded(record: AuditRecord, version: int, job: str = DEFAULT_JOB) -> bool:

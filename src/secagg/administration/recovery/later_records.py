@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from secagg.administration.backups.chain_copy import AUDIT_PREFIX
+from secagg.administration.recovery.command_log import is_command_executed
 from secagg.administration.recovery.discarded_versions import DiscardVersions
 from secagg.administration.recovery.source_history import (
     SourceHistory,
@@ -76,25 +77,42 @@ def _select_permanent_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
 def _describe_later_records(
     records: Mapping[str, bytes], backup_records: Mapping[str, bytes]
 ) -> str:
-    known_commands = index_commands(backup_records)
-    commands = [
-        record
-        for key, record in sorted(index_commands(records).items())
-        if key not in known_commands and record.command != DiscardVersions.__name__
-    ]
+    commands = _list_missing_commands(records, backup_records)
     return _describe_records(commands, records.keys() - backup_records, " that the backup lacks")
+
+
+def _list_missing_commands(
+    records: Mapping[str, bytes], chosen_records: Mapping[str, bytes]
+) -> list[AuditRecord]:
+    """Return the commands of `records` that `chosen_records` lack, or have only as undone."""
+    chosen_commands = index_commands(chosen_records)
+    return [
+        item
+        for key, item in sorted(index_commands(records).items())
+        if item.command != DiscardVersions.__name__
+        and (
+            key not in chosen_commands
+            or (
+                is_command_executed(records, item) and not is_command_executed(chosen_records, item)
+            )
+        )
+    ]
+
+
+def list_undone_commands(history: SourceHistory, chosen: SourceHistory) -> list[AuditRecord]:
+    return list(filter(_is_undone, _list_missing_commands(history.records, chosen.records)))
 
 
 def describe_undone_records(history: SourceHistory, chosen: SourceHistory) -> str:
     """Name the commands and task results of `history` that a recovery from `chosen` loses."""
-    commands = [item for item in history.list_commands_beyond(chosen) if _is_undone(item)]
+    commands = list_undone_commands(history, chosen)
     failed_keys = map(get_task_key, chosen.federation.open_task_ids)  # Each recovery ends these.
     return _describe_records(commands, history.records.keys() - chosen.records - set(failed_keys))
 
 
 def _is_undone(record: AuditRecord) -> bool:
     """A recovery keeps some commands' effects, and its restart repeats `sync` and `resume`."""
-    kept_commands = (item.__name__ for item in (DiscardVersions, ChangeArchive, ChangeCredentials))
+    kept_commands = (item.__name__ for item in (ChangeArchive, ChangeCredentials))
     if record.command in kept_commands or "incarnation" in record.values:
         return False
     restart_keys = _RESTART_KEYS_BY_COMMAND.get(record.command)

@@ -163,7 +163,11 @@ async def recover_from_disk(
                 if kept_version != source.versions.get(job)
             ]
             discards = complete_discards(
-                [*discards, *choice.discards], continuation.versions, accepts_disclosure
+                [*discards, *choice.discards],
+                continuation.versions,
+                version,
+                choice.latest_commands,
+                accepts_disclosure,
             )
             for discard in discards:
                 if discard.version != NO_VERSION and (kept := continuation.jobs.get(discard.job)):

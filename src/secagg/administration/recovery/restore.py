@@ -45,7 +45,7 @@ from secagg.administration.recovery.recover import (
     check_replica,
     install_chain,
 )
-from secagg.administration.recovery.source_history import read_genesis
+from secagg.administration.recovery.source_history import index_commands, read_genesis
 from secagg.administration.recovery.sources import Survey, survey_replicas
 from secagg.cluster.corrupt_directories import is_ledger_corrupt
 from secagg.cluster.data_replacement import (
@@ -152,6 +152,10 @@ async def restore_backup(
         later_data = "; ".join(findings) or None
         discards = _list_discards(
             has_unread_store, index, survey, versions, lost_versions, accepts_disclosure
+        )
+        later_commands = index_commands(later.permanent_records).values()
+        discards = complete_discards(
+            discards, versions, version, later_commands, accepts_disclosure
         )
         for discard in (item for item in discards if item.job in verified_jobs):
             rosters = (backup.read_blob(blob) for blob in reversed(index.rosters))
@@ -264,7 +268,7 @@ def _list_discards(
         newest_version = max([index.head_versions.get(job, 0), *known_versions])
         version = versions.get(job, NO_VERSION)
         discards.append(DiscardVersions(version, newest_version, accepts_disclosure, job))
-    return complete_discards(discards, versions, accepts_disclosure)
+    return discards
 
 
 def _refuse_later_peer(lost_versions: Mapping[str, Mapping[str, str]], survey: Survey) -> None:
