@@ -34,8 +34,11 @@ def reserve_temporary_path(request):
 def pytest_collection_modifyitems(config, items):
     """Start the longest tests early. Each worker begins with one contiguous range of `items`."""
     worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
-    range_length = len(items) // worker_count
+    range_length, remainder = divmod(len(items), worker_count)
     longest_items = [item for item in items if item.originalname in LONGEST_TESTS]
     items[:] = [item for item in items if item.originalname not in LONGEST_TESTS]
     for index, item in enumerate(longest_items):
-        items.insert(index % worker_count * range_length, item)
+        worker_index = index % worker_count
+        # The last `remainder` workers each get one more item.
+        extra_count = max(0, worker_index - (worker_count - remainder))
+        items.insert(worker_index * range_length + extra_count, item)
