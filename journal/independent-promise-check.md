@@ -580,6 +580,27 @@ These are the first results on the source of ebe05c60. All three ran together on
 - **Not checked by the promise check:** power loss, full disks, five replicas, aggregators, `recover`, `restore` and backups, reverts, revocations, `archive recall` and the repair of a bucket, private evaluations, `--file` candidates, cancelled tasks,
   trainer versions, `--max-mbps`, the uniformity of samples, and the retry rule. P3 is inferred from the audit logs.
 
+## Runs 30 to 33: release 0.5.0
+
+These are first results, with seed 0. The test suite ran beside runs 31 to 33, at a load average of 50 to 125 on 32 cores. None showed a bug of the product.
+
+| Run | Product commit; options | Versions; ended tasks | First result |
+| --- | --- | --- | --- |
+| 30 | 9fafdcf6; none | 223; 60 | **Failed: 76 of 77 checks, and 132 of 135 injections,** through the harness |
+| 31 | 69b63f3c; none | 189; 51 | Passed: 77 checks and 149 injections, in 14 faults |
+| 32 | 5c13856f; `--slow-site --parameters 500000 --training-seconds 18 --schedule minority` | 56; 23 | **Failed: 76 of 77, and 148 of 149.** No job reached the 28 versions that `check_archive` needs. |
+| 33 | 87d6dd95; the same with 900,000 parameters, 20 s of training and `--seconds 120` | 38; 15 | **Failed in the same way** |
+
+- **22 evaluations of run 30 failed,** because the sites had no evaluator for `momentum`. Two injections therefore found no record. Each evaluated job now has its own evaluator, with a different score.
+- **Its six failed sums were correct refusals.** All were private, and by the audit logs each fixed group had a site with all 30 uploads spent.
+  But the checker had skipped every private task after the first spent budget. It now excuses a failure only if fewer than three sites remain countable.
+- **`check_deadlines` was wrong, not its injection.** It skipped attempts that no status poll had seen: 19 of 223 versions. It now also uses the first `keys` line plus `round_seconds`, and reports a version without a deadline. None of the 19 was late.
+- **The 1e-4 floor of run 17** applied to every tensor whenever the limited site was sampled. It now applies only to the large tensor, if the link is slow for the model's size and the site posted keys in that attempt or the next.
+  Run 33 permits it in 10 of 25 versions, and exactly those exceed 1e-5 M, with up to 9.7e-5 M. Run 32 permits it in 19 and needs it in none: the record shows the slow link, but not the leader's decision.
+- **The superset of run 21** already needed an upload before the size sum. It must now also equal the report's participants. Run 33 has six early plans, and passes.
+
+The previous checker misses six of the seven new kinds of injection. P3 is still inferred from the audit logs.
+
 ## Wrong guesses and gaps
 
 - The checker first compared the audit log's `base_digest` with a version's `digest`. It is the `manifest_digest`.
