@@ -9,7 +9,7 @@ further training, were then run on three replicas with two training jobs. So was
 
 | Fault | Fix | Test |
 | --- | --- | --- |
-| With `--frozen`, an ordinary PyTorch `fit` failed at every site. | The adapter deletes their gradients before each optimizer step. Clearing `requires_grad` came first, but a review showed that reentrant checkpointing then trains no layer behind a frozen one. | `test_ordinary_fit_trains_only_the_tensors_that_the_federation_does_not_freeze` |
+| With `--frozen`, an ordinary PyTorch `fit` failed at every site. | The adapter deletes their gradients before each optimizer step. Clearing `requires_grad` came first, but a review showed that reentrant checkpointing then trains no layer behind a frozen one. A further test showed that a closure computes them after that hook, so it is wrapped too. They still enter `clip_grad_norm_(module.parameters())`, as in 0.4.0. | `test_ordinary_fit_trains_only_the_tensors_that_the_federation_does_not_freeze` |
 | `model replace --frozen` called a tensor removed. | It compared only the trained parts, and now follows a tensor between the parts. | `test_tensor_that_changes_its_part_keeps_the_layout` |
 | No note on a derived `max_colluding_sites`, sites without a group, a diverging server step or `0,01`. `max_sites_per_organization` was "unknown". | Each has its note or error. | `tests/administration/test_change_notes.py` |
 | No warning after a failed scheduled evaluation. | The state lists such jobs, for `evaluation_failed`. Listing the records at each poll would grow without bound beside a paused job. | `test_page_plots_scheduled_evaluations_and_names_a_failure` |

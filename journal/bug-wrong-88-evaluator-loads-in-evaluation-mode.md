@@ -11,3 +11,4 @@
 - **A regression:** Calling `train()` on the root failed beside a `torch.export` submodule, as an independent test showed. Only submodules in evaluation mode are switched.
 - **Not changed:** A `fit` that merges into a frozen weight still fails the frozen checksum, because `(w + BA) - BA` is not `w`. A tolerance of a few roundings
   would also accept real training of a frozen bfloat16 weight, and discard it silently.
+- **A second regression:** `train()` without an argument failed for the idiom `backbone.train = disabled_train`. The adapter passes the mode, as PyTorch does.

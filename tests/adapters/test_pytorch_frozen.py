@@ -90,6 +90,27 @@ def test_ordinary_fit_trains_only_the_tensors_that_the_federation_does_not_freez
     assert all(parameter.requires_grad for parameter in module.parameters())
 
 
+@pytest.mark.parametrize("is_keyword", [False, True])
+@pytest.mark.parametrize("optimizer_name", ["LBFGS", "AdamW"])
+def test_step_with_a_closure_skips_the_frozen_tensors(optimizer_name, is_keyword):
+    def fit(module, context):
+        optimizer = getattr(torch.optim, optimizer_name)(module.parameters())
+
+        def compute_loss():
+            optimizer.zero_grad()
+            (loss := (module(torch.ones(4)) - 3).square().sum()).backward()
+            return loss
+
+        optimizer.step(closure=compute_loss) if is_keyword else optimizer.step(compute_loss)
+        return 1
+
+    source, module = create_module(0), create_module(1).requires_grad_(True)
+
+    result = call_trainer(adapter.create_trainer(module, fit), source)
+
+    assert result.model["1.bias"] != source[1].bias.item()
+
+
 def test_checkpointed_layer_behind_a_frozen_one_is_trained():
     checkpoint = import_extra("torch.utils.checkpoint").checkpoint
 

@@ -71,3 +71,14 @@ def test_submodule_that_refuses_train_works_beside_one_in_evaluation_mode():
     result = train({f"0.{name}": value for name, value in create_model(2).items()}, CONTEXT)
 
     assert result.metrics == {"y": 12}
+
+
+def test_submodule_may_disable_its_train_method():
+    def disabled_train(self, mode=True):
+        return self
+
+    module = FoldingLayer()
+    module.dropout.eval().train = disabled_train  # As an attribute, it gets the mode as `self`.
+    train = adapter.create_trainer(module, lambda module, _: (1, {"y": module()}))
+
+    assert train(create_model(2), CONTEXT).metrics == {"y": 12}

@@ -169,7 +169,7 @@ def _use_training_mode(module: torch.nn.Module) -> Iterator[None]:
     try:
         for item, _ in modes:  # Not from the root: an exported submodule refuses every `train`.
             if not getattr(item, "training", True):
-                item.train()
+                item.train(True)
         yield
     finally:
         for item, mode in modes:  # `train` sets the children too, and parents come first.

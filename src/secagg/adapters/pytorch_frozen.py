@@ -1,7 +1,8 @@
 """A module's frozen tensors: which ones they are, and whether they hold the federation's values."""
 
 import contextlib
-from collections.abc import Collection, Iterator, Mapping, Sequence
+import functools
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -49,14 +50,32 @@ def disable_gradients(module: torch.nn.Module, frozen_names: Collection[str]) ->
     ]
     parameter_ids = set(map(id, parameters))
 
-    def delete_gradients(optimizer: torch.optim.Optimizer, *_: object) -> None:
+    def prepare_step(
+        optimizer: torch.optim.Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]
+    ) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
         """PyTorch calls this before every step in the process, also for another site's module."""
-        for group in optimizer.param_groups if parameter_ids else ():
-            for parameter in group["params"]:
-                if id(parameter) in parameter_ids:
-                    parameter.grad = None
+        groups = optimizer.param_groups if parameter_ids else []
+        frozen = [item for group in groups for item in group["params"] if id(item) in parameter_ids]
+        if not frozen:
+            return None
 
-    with register_optimizer_step_pre_hook(delete_gradients):
+        def delete_gradients() -> None:
+            for parameter in frozen:
+                parameter.grad = None
+
+        def run_closure(closure: Callable[[], Any]) -> Any:
+            loss = closure()
+            delete_gradients()
+            return loss
+
+        delete_gradients()
+        if callable(closure := options.get("closure")):
+            options = {**options, "closure": functools.partial(run_closure, closure)}
+        elif len(arguments) == 2 and callable(arguments[1]):  # The first is the optimizer.
+            arguments = (arguments[0], functools.partial(run_closure, arguments[1]))
+        return arguments, options
+
+    with register_optimizer_step_pre_hook(prepare_step):
         yield
 
 
