@@ -7,4 +7,4 @@
 - **Rejected on reading the code:** Adding the blobs to `_list_state_blobs`. The presence scan and the status treat those as permanent, so each superseded checkpoint would be reported as lost.
 - **Test:** `test_follower_fetches_the_checkpoint_that_it_has_lost`.
 - **Cost:** While a checkpoint exists, a replica checks two files a second. If the leader's copy to a replica ends more than a second after the commit, that replica downloads the blob too.
-- **Not covered:** No scrub reads a checkpoint, so a damaged copy of the right size is replaced only when a leader loads it. A candidate model is on a majority, and is fetched only on demand.
+- **Not covered:** No scrub reads a checkpoint, so a damaged copy of the right size is replaced only when a leader loads it.

@@ -129,6 +129,14 @@ def test_only_old_candidates_of_no_open_task_are_deleted(tmp_path):
             old_time = time.time() - 2 * MIN_FILE_AGE_SECONDS
             os.utime(store.get_path(blob.attempt, blob.digest), (old_time, old_time))
 
+    used_path, _, recent_path, _ = (store.get_path(item.attempt, item.digest) for item in blobs)
+    leftover_paths = [path.with_suffix(".corrupt") for path in (used_path, recent_path)]
+    leftover_paths += [used_path.with_name(name) for name in (".new.tmp", ".old.tmp")]
+    for path in leftover_paths:
+        path.touch()
+    os.utime(leftover_paths[-1], (old_time, old_time))
+
     delete_unused_files(store, {blobs[0].digest})
 
+    assert [path.exists() for path in leftover_paths] == [True, False, True, False]
     assert [store.has_blob(blob) for blob in blobs] == [True, False, True, True]

@@ -42,7 +42,7 @@ logger = logging.getLogger(__name__)
 
 PUBLISHED_SUFFIX = ".published"
 _LOCK_SUFFIX = ".lock"
-_CORRUPT_SUFFIX = ".corrupt"
+CORRUPT_SUFFIX = ".corrupt"
 _REPAIR_REQUEST_PATTERN = re.compile(r"([0-9]+)-([0-9a-f]{64})\.repair")
 _RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 PIECE_BYTES = 2**20
@@ -91,7 +91,7 @@ def _quarantine_file(path: Path, inode: int) -> None:
     # Another process may have renamed it and stored a correct copy meanwhile.
     with contextlib.suppress(FileNotFoundError):
         if path.stat().st_ino == inode:
-            path.replace(path.with_suffix(_CORRUPT_SUFFIX))
+            path.replace(path.with_suffix(CORRUPT_SUFFIX))
             _request_repair(path)
 
 
@@ -318,7 +318,7 @@ class BlobStore:
     def restore_quarantined_blob(self, blob: BlobRef) -> None:
         """Undo the quarantine of an intact file, of which one read returned wrong bytes."""
         path = self.get_path(blob.attempt, blob.digest)
-        quarantined_path = path.with_suffix(_CORRUPT_SUFFIX)
+        quarantined_path = path.with_suffix(CORRUPT_SUFFIX)
         with _suppress_read_error(quarantined_path), quarantined_path.open("rb") as file:
             if _hash_pieces(file)[0] == blob.digest:
                 quarantined_path.replace(path)

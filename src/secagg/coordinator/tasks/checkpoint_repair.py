@@ -1,4 +1,4 @@
-"""A replica fetches the checkpoints of open tasks that it has missed or lost."""
+"""A replica fetches the checkpoints and candidate models of open tasks, if it lacks them."""
 
 import asyncio
 import logging
@@ -29,13 +29,15 @@ class CheckpointRepairer:
         if state is None or state.job != DEFAULT_JOB or self._services.is_read_only:
             return {}
         return {
-            blob: item.task_id for item in state.open_tasks for blob in item.list_checkpoint_blobs()
+            blob: item.task_id
+            for item in state.open_tasks
+            for blob in (*item.list_checkpoint_blobs(), *item.task.request.list_uploaded_files())
         }
 
     def list_missing_files(self) -> list[str]:
         current = self._list_current_blobs()
         task_ids = {current[blob] for blob in self._failed_blobs if blob in current}
-        return [f"the checkpoint of task {task_id.hex()}" for task_id in sorted(task_ids)]
+        return [f"a file of task {task_id.hex()}" for task_id in sorted(task_ids)]
 
     async def run(self) -> NoReturn:
         async def repair_checkpoints() -> None:

@@ -13,7 +13,7 @@ from secagg.coordinator.tasks.routing import find_open_task
 from secagg.protocol.tasks.records import get_task_key
 from secagg.protocol.tasks.request import FILE_ATTEMPT
 from secagg.protocol.wire import BlobRef
-from secagg.storage.blobs import BlobStore
+from secagg.storage.blobs import CORRUPT_SUFFIX, BlobStore
 
 _INTERVAL_SECONDS = 30.0
 MIN_FILE_AGE_SECONDS = 3600.0
@@ -21,10 +21,12 @@ MIN_FILE_AGE_SECONDS = 3600.0
 
 
 def delete_unused_files(store: BlobStore, used_digests: set[bytes]) -> None:
-    for digest in set(store.list_digests(FILE_ATTEMPT)) - used_digests:
+    """This includes what a killed writer has left. A quarantined copy goes with its task."""
+    used_names = {digest.hex() for digest in used_digests}
+    for path in (store.directory / str(FILE_ATTEMPT)).glob("*"):
         with contextlib.suppress(FileNotFoundError):
-            path = store.get_path(FILE_ATTEMPT, digest)
-            if time.time() - path.stat().st_mtime > MIN_FILE_AGE_SECONDS:
+            is_old = time.time() - path.stat().st_mtime > MIN_FILE_AGE_SECONDS
+            if path.stem not in used_names and (is_old or path.suffix == CORRUPT_SUFFIX):
                 path.unlink()
 
 
