@@ -81,11 +81,14 @@ class ClusterControl:
         replica_count = sum(node.config.is_replica for node in self.cluster.nodes.values())
         return list_history_blobs([item.manifest for item in manifests], replica_count)
 
-    async def wait_for_recovery(self) -> None:
-        """Wait until every replica votes and holds the versions published so far."""
+    async def wait_for_recovery(self, *, awaits_votes: bool = True) -> None:
+        """Wait until every replica holds the versions published so far, and by default votes."""
         await self.wait_for_status(
             "all replicas",
-            lambda status: all(node.is_connected and not node.is_removed for node in status.nodes),
+            lambda status: all(
+                node.is_connected and not (awaits_votes and node.is_removed)
+                for node in status.nodes
+            ),
         )
         blobs = set(await self.list_version_blobs())
         for name, node in self.cluster.nodes.items():

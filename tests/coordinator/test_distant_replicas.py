@@ -63,7 +63,10 @@ def has_version(store):
     return all(store.read_blob(ATTEMPT, blob.digest) for blob in (MODEL_BLOB, DELTA_BLOB))
 
 
-def test_distant_replicas_download_only_the_delta_in_ranges(tmp_path):
+def test_distant_replicas_download_only_the_delta_in_ranges(tmp_path, monkeypatch):
+    # A slow local fsync would otherwise make the sender fall back to its memory.
+    monkeypatch.setattr("secagg.coordinator.replication._HEDGE_SECONDS", 60.0)
+
     async def check():
         counts = Counter()
         middlewares = {index: [create_request_counter(counts)] for index in range(3)}

@@ -102,9 +102,7 @@ def test_replica_without_its_disk_forms_no_quorum_with_a_stale_one(tmp_path, act
                 with pytest.raises(UnavailableError):
                     await read_path(control, name, "/v1/status")
             cluster.start_nodes(intact)
-            await control.wait_for_status(
-                "all replicas", lambda status: all(node.is_connected for node in status.nodes)
-            )
+            await control.wait_for_recovery(awaits_votes=False)
             cluster.kill_nodes(intact)
             if not are_all_voters(control):  # `stale` was removed, and cannot replace `intact`.
                 stalled_names.append(stale)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from secagg.administration.authority.ports import allocate_ports
 from secagg.administration.backups.directory import Backup
 from secagg.administration.backups.verification import verify_backup
+from secagg.cluster.high_water_mark import get_mark_path
 from secagg.configuration import NodeDirectory, encode_config
 from secagg.protocol.operations import AbortReason
 from secagg.site.rounds.guard import Guard
@@ -237,6 +238,7 @@ def test_files_of_published_versions_outlive_a_ledger_that_was_rolled_back(creat
     deployment.cluster.stop_nodes(name)
     shutil.rmtree(node.ledger_directory)
     old_ledger.rename(node.ledger_directory)
+    get_mark_path(node).unlink()  # It would reveal the rollback, and the replica would wait.
     for path in (deployment.path / "operator", *(deployment.path / "sites").iterdir()):
         shutil.rmtree(path / "data")
     (unpublished_path := directory / ("00" * 32)).touch()
