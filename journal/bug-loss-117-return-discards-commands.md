@@ -15,3 +15,6 @@
 - **Fix:** Every undone command gets the mark. Returns, `_has_surplus` and the plan of `restore` share one comparison that reads it. The archive's policy is compared by its serial too, because a return keeps it in effect despite the mark.
 - **Tests:** `test_second_return_names_a_command_that_the_restore_undid`, the two tests after it, and the `incarnation` case of `test_refusal_names_the_branch_with_the_discarded_commands`, which now expects the return to succeed.
 - **Cost:** One empty record for each undone command. A restore by an earlier release has left no marks, so the commands that it undid count as executed.
+
+A regression, from a further independent test: after two restores, a history with only the restart's `sync` hid the one with the discarded commands, and each undo alternated between the two restored ones.
+A history of equal versions now covers another only if it undoes none of its commands (`test_history_with_only_a_restart_hides_none_with_commands`).

@@ -12,3 +12,5 @@ The two are exchanged again after the confirmation. An undo on errors alone was 
 **Limit.** A SIGKILL during the checks leaves the directory under the name that the log shows, and a rename returns it.
 
 **Tests.** `test_corrupt_blobs_stay_until_the_operator_confirms`. `test_command_replaces_a_corrupt_directory` now expects `recover` to name `e2fsck` for blob directories too.
+
+A second independent test ended the checks with SIGHUP and SIGTERM, which skipped the return of the directory. Both now unwind (`test_signal_during_the_checks_returns_the_corrupt_blobs`).

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -77,6 +78,30 @@ def test_corrupt_blobs_stay_until_the_operator_confirms(
 
     assert path.stat().st_ino == expected_inode and hash_files(path) == expected_hashes
     assert not list(path.parent.glob("corrupt-*"))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGTERM])
+def test_signal_during_the_checks_returns_the_corrupt_blobs(client, monkeypatch, signal_number):
+    path = client.node.blob_directory
+    expected_inode = path.stat().st_ino
+
+    async def receive_signal(*arguments):
+        assert path.stat().st_ino != expected_inode
+        assert callable(signal.getsignal(signal_number))
+        signal.raise_signal(signal_number)
+
+    previous_handler = signal.signal(signal_number, signal.SIG_DFL)
+    try:
+        with monkeypatch.context() as patch, pytest.raises(SystemExit):
+            fail_lookups(patch, path)
+            patch.setattr(
+                "secagg.administration.recovery.recover.copy_offered_files", receive_signal
+            )
+            asyncio.run(recover_from_disk(client.node))
+    finally:
+        signal.signal(signal_number, previous_handler)
+
+    assert path.stat().st_ino == expected_inode
 
 
 def test_recover_keeps_the_blobs_of_a_directory_that_only_fails_to_list(client, monkeypatch):

@@ -424,5 +424,18 @@ def test_refusal_names_the_branch_with_the_discarded_commands(client, node, tmp_
     assert "production" in read_stored_state(node).tags
 
 
+def test_history_with_only_a_restart_hides_none_with_commands(client, node, tmp_path):
+    run_backup(client, backup := Backup(tmp_path / "ledger-backup"))
+    write_tag_command(client, "production", 1)
+    for incarnation in (1, 2):
+        run_restore(backup, node)
+        use_recovery(node)
+        write_logged_command(node, "ChangeMembership", {"incarnation": incarnation})
+
+    refusal = read_refusal(node, None, [get_forks_path(node)])
+
+    assert len(re.findall(r"--branch \w+ continues", refusal)) == 2
+
+
 def test_refused_return_names_a_pending_recovery_of_another_replica(node):
     assert "run this command there" in read_refusal(node, None, [get_forks_path(node)])

@@ -111,10 +111,14 @@ def _has_diverged(branch: SourceHistory, current: SourceHistory) -> bool:
 
 
 def _remove_prefixes(branches: Sequence[SourceHistory]) -> list[SourceHistory]:
-    """Return the branches whose versions no other one has. Of equal ones, the latest stays."""
+    """Return the branches that no other one covers. Of equal ones, the latest stays."""
     remaining: list[SourceHistory] = []
     ranked = sorted(branches, key=lambda item: (item.version_count, item.head.header.position))
     for branch in reversed(ranked):
-        if all(item.find_missing_head(branch.states) for item in remaining):
+        if all(
+            item.find_missing_head(branch.states)
+            or (item.versions == branch.versions and list_undone_commands(branch, item))
+            for item in remaining
+        ):
             remaining.append(branch)
     return remaining

@@ -4,6 +4,9 @@ import contextlib
 import logging
 import os
 import shutil
+import signal
+import sys
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
@@ -43,6 +46,18 @@ def _get_staging_path(corrupt_path: Path) -> Path:
     return corrupt_path.with_name(f"{corrupt_path.name}.new")
 
 
+@contextlib.contextmanager
+def _exit_on_termination() -> Iterator[None]:
+    """Unwind on SIGTERM and on a closed terminal, whose default action skips every `finally`."""
+    with contextlib.ExitStack() as stack:
+        if threading.current_thread() is threading.main_thread():
+            for number in (signal.SIGHUP, signal.SIGTERM):
+                if signal.getsignal(number) is signal.SIG_DFL:
+                    signal.signal(number, lambda number, _: sys.exit(128 + number))
+                    stack.callback(signal.signal, number, signal.SIG_DFL)
+        yield
+
+
 class BlobReplacement:
     """Stages the new directories, so that `e2fsck` can repair the old ones after a refusal."""
 
@@ -61,6 +76,10 @@ class BlobReplacement:
     @contextlib.contextmanager
     def open_preview(self, node: NodeDirectory, source: SourceHistory) -> Iterator[None]:
         """The new directories are in place only within this context."""
+        with _exit_on_termination():
+            yield from self._replace_temporarily(node, source)
+
+    def _replace_temporarily(self, node: NodeDirectory, source: SourceHistory) -> Iterator[None]:
         try:
             for job in source.states:
                 manifests = source.list_manifests(job)
