@@ -13,3 +13,7 @@ A return to 0.3.0 and a second upgrade give a ledger without recovery IDs, besid
 **Limit.** A snapshot from before the migration looks like such a return, and the marks do not reveal it (LOSS-94).
 
 **Tests.** `test_mark_reveals_only_a_disk_from_before_its_recovery` and `test_migration_deletes_the_mark_from_before_a_downgrade`.
+
+A further independent test returned `data` to snapshots from between `recover` and the restart. The head is then the recovery entry, for which `plan_rebuild` ignored all evidence of a rollback.
+It now waits if a majority of the disks lack entries that they have acknowledged under that recovery's own IDs, and a mark of a later recovery replaces the rolled-back record. The rule only adds a wait,
+and a repeated `recover` ends it, because that has a new ID. The model has no marks. `test_used_recovery_does_not_take_effect_again_after_a_rollback` shows it.

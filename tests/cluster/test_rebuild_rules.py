@@ -120,3 +120,26 @@ def test_recovery_prefers_its_own_history_and_names_the_other():
     assert set(plan.known_ids) == {ORIGIN, RECOVERY, OTHER_RECOVERY}
     assert plan.generation == 8
     assert (rules.plan_recovery(CURRENT, [AFTER_RECOVERY]).head,) == AFTER_RECOVERY.headers
+
+
+@pytest.mark.parametrize(
+    ("marked_names", "recovery_id", "is_refused"),
+    [
+        ("abc", RECOVERY, True),
+        ("bc", RECOVERY, True),
+        ("c", RECOVERY, False),
+        ("abc", OTHER_RECOVERY, False),
+    ],
+)
+def test_used_recovery_does_not_take_effect_again_after_a_rollback(
+    marked_names, recovery_id, is_refused
+):
+    summaries = dict(zip("abc", (RECOVERED, CURRENT, CURRENT), strict=True))
+    for name in marked_names:
+        mark = rules.Acknowledgements((ORIGIN, recovery_id), ((name, create_header(6, 9).id),))
+        [header] = summaries[name].headers
+        summaries[name] = create_summary(header, highest_id=header.id, acknowledgements=mark)
+
+    plan = rules.plan_rebuild("abc", summaries)
+
+    assert ("majority of the disks is lost" in str(plan)) == is_refused

@@ -153,12 +153,13 @@ class DiskEvidence:
         with self._record_lock:
             record = self._read_record()
             is_copy = self._is_copy(record)
-        mark = self._read_mark()
+        mark, stored = self._read_mark(), record.acknowledgements
+        is_mark_later = set(stored.recovery_ids) < set(mark.recovery_ids)
         return replace(
             summary,
             is_verified=confirmations is not None and confirmations.is_stored(summary.headers),
             is_copy=is_copy or _precedes_recovery(summary.headers, mark),
-            acknowledgements=_add_mark(record.acknowledgements, mark),
+            acknowledgements=mark if is_mark_later else _add_mark(stored, mark),
         )
 
     def _read_mark(self) -> Acknowledgements:

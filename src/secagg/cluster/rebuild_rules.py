@@ -235,10 +235,10 @@ def list_empty_names(summaries: Mapping[str, LedgerSummary]) -> list[str]:
     return sorted(name for name, summary in summaries.items() if not summary.has_ledger)
 
 
-def list_rolled_back_names(head: EntryHeader, summaries: Mapping[str, LedgerSummary]) -> list[str]:
-    """Return the disks against which there is evidence. The invariant does not rest on it."""
+def _list_lagging_names(head: EntryHeader, summaries: Mapping[str, LedgerSummary]) -> set[str]:
+    """Return the disks that lack an entry which they have acknowledged in the head's history."""
     records = (summary.acknowledgements for summary in summaries.values())
-    lagging_names = {
+    return {
         name
         for record in records
         for name, entry_id in record.entry_ids
@@ -246,6 +246,11 @@ def list_rolled_back_names(head: EntryHeader, summaries: Mapping[str, LedgerSumm
         and name in summaries
         and (summaries[name].highest_id or entry_id) < entry_id
     }
+
+
+def list_rolled_back_names(head: EntryHeader, summaries: Mapping[str, LedgerSummary]) -> list[str]:
+    """Return the disks against which there is evidence. The invariant does not rest on it."""
+    lagging_names = _list_lagging_names(head, summaries)
     return sorted(
         name
         for name, summary in summaries.items()
@@ -351,7 +356,11 @@ def plan_rebuild(
     head = max(candidates, key=lambda header: (header.position, header.id), default=None)
     is_recovered = head is not None and is_recovery_entry(head)
     rolled_back_names = list_rolled_back_names(head, summaries) if head else []
-    if head is None or (len(empty_names + rolled_back_names) >= majority_size and not is_recovered):
+    if head and is_recovered:  # It excuses every loss, except that of the entries after it.
+        lost_count = len(_list_lagging_names(head, summaries))
+    else:
+        lost_count = len(empty_names + rolled_back_names)
+    if head is None or lost_count >= majority_size:
         findings += [f"{name} has an older or a copied disk" for name in rolled_back_names]
         return describe_wait("a majority of the disks is lost", LOSS_REMEDY)
     if forked := list_forked_entries(head, candidates):
