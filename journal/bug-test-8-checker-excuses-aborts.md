@@ -28,7 +28,7 @@
 
 | Outcome | Recorded cause |
 | --- | --- |
-| A slow site | Those durations exceed the window, or an upload that began in time fell behind its link. An unfinished transfer is projected at the link's rate. The retry of a deferral may omit a site that was slow in the deferred attempt. |
+| A slow site | Those durations exceed the window. An unfinished transfer is projected at the link's rate. The retry of a deferral may omit a site that was slow in the deferred attempt. |
 | Too few sites | Slow sites take the count below `min_survivors`; or the scheduled dropouts and bugs leave too few, and one of them has occurred |
 | `uploads_deferred` | The measured wait for the last trainer, plus a timely site's upload, exceeds the window |
 | `frozen_part_pending` | The site's heartbeats had not reported the part a liveness timeout before the opening |
@@ -38,8 +38,8 @@
   and not beyond the start of a replica's fault. The link's time alone would blame the leader for resets and load: uploads in `alliance-small.toml` took up to 22.4 s instead of 20.
 - **Wrong guess:** A trainer of 24 s that began in a deferred attempt and ended in its retry counted as a reused result. A run with unusable links showed that false violation.
 - **Result:** All six edits are reported. In version 1 of `alliance-small.toml` the slowest site needs 36.5 of 52 s, so none is excused.
-- **Under load:** With the whole of that scenario on one shared core, one run counted every live site. Another took 58 s a round, and cut off one site in each of two versions.
-  The first is excused (an upload of 38 s instead of 20). The second, whose upload began too late, is reported; `test_shaped_alliance` forbids that cut-off by itself.
 - **Limits:** An abort because slow sites leave too few organizations or ring neighbors is reported as a violation. The scheduled dropouts still decide feasibility once the first has occurred.
 - **Cost:** 3,200 more events in the 13,100 of `alliance-small.toml`.
 - **Test:** `UNEXPLAINED_OMISSIONS`, the retry cases and their allowed counterparts in `tests/simulation/test_checker.py`.
+- **Undone:** An excuse for an upload that began in time and fell behind its link. It served runs on one shared core, but an independent check showed that it also excused
+  an upload that a node stalled, one that the leader started late, and a complete one.

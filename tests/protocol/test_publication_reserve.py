@@ -1,11 +1,17 @@
 """The upload window ends early enough for a publication as slow as the latest ones."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from secagg.protocol.rounds import transitions
-from secagg.protocol.rounds.publication_reserve import get_extra_reserve_seconds
+from secagg.protocol.rounds.publication_reserve import (
+    get_extra_reserve_seconds,
+    get_failover_deadline,
+)
 from secagg.protocol.rounds.state import SUM_CONFIRM_PHASES, SUM_REVEAL_PHASES
+from secagg.protocol.settings import Settings
 from secagg.protocol.vector.decoding import DecodedVersion
 from tests.protocol.membership_fixtures import Membership
 from tests.protocol.memory_cluster import MemoryCluster
@@ -35,6 +41,14 @@ def test_first_reserve_grows_with_the_sample():
 
     assert get_extra_reserve_seconds(state, 600) == 0
     assert get_extra_reserve_seconds(state, 12_000) >= 30
+
+
+def test_failover_leaves_a_distant_majority_more_time_than_the_measured_publications():
+    state = replace(MemoryCoordinator(Membership(5, 3)).state, publication_seconds=(0.3,))
+    attempt = SimpleNamespace(deadline=120.0, settings=Settings(round_seconds=120))
+
+    assert get_failover_deadline(state, attempt, 5, 0.0) > 118
+    assert get_failover_deadline(state, attempt, 5, 0.08) < 116
 
 
 def test_first_reserve_grows_with_the_distance_until_a_publication_is_measured():

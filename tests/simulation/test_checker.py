@@ -214,6 +214,8 @@ UNEXPLAINED_OMISSIONS = {
         *OMITTED_SITE,
         *create_transfer("upload", {6: 400, 9: 150}),
     ],
+    "upload_that_a_node_stalled": [*OMITTED_SITE, *create_transfer("upload", {1.5: 400, 9: 399})],
+    "upload_that_was_complete": [*OMITTED_SITE, *create_transfer("upload", {4.9: 400, 9.2: 0})],
     "transfer_after_the_attempt": [*OMITTED_SITE, *create_transfer("download", {11: 900})],
     "reused_result_of_a_long_trainer": [
         *omit_live_site(**create_link_fields(train_seconds=20)),
@@ -419,7 +421,6 @@ ALLOWED = {
     "site_with_too_slow_a_link": omit_live_site(**create_link_fields(up_rate=40.0)),
     "site_with_a_long_download": [*OMITTED_SITE, *create_transfer("download", {0: 500})],
     "site_with_a_delayed_upload": [*OMITTED_SITE, *DELAYED_UPLOAD],
-    "timely_upload_fell_behind": [*OMITTED_SITE, *create_transfer("upload", {4: 400, 8: 200})],
     "site_with_a_long_training": [*OMITTED_SITE, *create_training(0, 6)],
     "site_with_an_unfinished_training": omit_live_site(**create_link_fields(train_seconds=20)),
     "abort_from_long_downloads": [

@@ -404,7 +404,7 @@ class Driver:
         return max(durations[: len(peers.config.replicas) // 2], default=0.0)
 
     async def _run_planner(self) -> Proposal | UnmaskJob | None:
-        self.leader.scheduler.round_trip_seconds = self._get_majority_round_trip_seconds()
+        self.leader.presence.round_trip_seconds = self._get_majority_round_trip_seconds()
         if self._may_compute_long():
             # Only this task modifies the leader, and it waits for the thread.
             return await asyncio.to_thread(self.leader.plan_step, self._get_time())

@@ -110,6 +110,8 @@ class Presence:
     ) -> None:
         self.spending = spending or SpendingAccount()
         self.last_arrival_at = now
+        self.round_trip_seconds = 0.0
+        """To the nearest majority, or 0 within one region. The caller keeps it current."""
         self._settings, self._attempt = state.current_settings, state.attempt
         self._links_by_site: dict[int, set[str]] = {}
         self._newest_link_by_site: dict[int, str] = {}

@@ -58,6 +58,12 @@ def _predict_publication_seconds(
     """Until one is measured, the duration follows from the sample, the model and the distance."""
     if state.publication_seconds:
         return statistics.median_low(state.publication_seconds)
+    return _estimate_publication_seconds(state, sample_size, round_trip_seconds)
+
+
+def _estimate_publication_seconds(
+    state: ClusterState, sample_size: int, round_trip_seconds: float
+) -> float:
     model_size = state.base_manifest.model.size
     seconds = sample_size * (_SECONDS_PER_SITE + model_size / _UNMASKING_RATE)
     if round_trip_seconds:
@@ -98,12 +104,20 @@ def get_latest_freeze_time(state: ClusterState, attempt: Attempt, sample_size: i
     return min(latest_time, attempt.deadline - seconds)
 
 
-def get_failover_deadline(state: ClusterState, attempt: Attempt, sample_size: int) -> float:
+def get_failover_deadline(
+    state: ClusterState, attempt: Attempt, sample_size: int, round_trip_seconds: float
+) -> float:
     """Return until when an upload that a failover has delayed may use the reserve.
 
     The wait for trainers may have spent the first half, and the second is kept for this failover.
+    The remaining majority may be more distant than that of the measured publications.
     """
-    seconds = _RESERVE_FACTOR * _predict_publication_seconds(state, sample_size)
+    seconds = _RESERVE_FACTOR * max(
+        _predict_publication_seconds(state, sample_size),
+        _estimate_publication_seconds(state, sample_size, round_trip_seconds)
+        if round_trip_seconds
+        else 0.0,
+    )
     return attempt.deadline - max(seconds, _get_min_publication_seconds(attempt.settings))
 
 

@@ -179,8 +179,6 @@ class Scheduler:
         self.waiting_reason: str | None = None
         self.prefetch_seconds = 0.0
         """While the opening waits long for slow links, the others' downloads spread over this."""
-        self.round_trip_seconds = 0.0
-        """To the nearest majority, or 0 within one region. The caller keeps it current."""
         self._presence, self._generator = presence, generator
         self._due_since: float | None = None
         self._attempt_count = 0
@@ -240,7 +238,7 @@ class Scheduler:
             report_deadline,
             may_plan_early=not deferred_sample and _can_plan_early(view),
             is_deferred=deferred_sample is not None,
-            round_trip_seconds=self.round_trip_seconds,
+            round_trip_seconds=self._presence.round_trip_seconds,
         )
         state = proposal.state
         slot_at = self.joint_draw.align_slot(state.job, state.job_names, state.slot_at or now, now)
@@ -386,7 +384,7 @@ class Scheduler:
     def _get_report_seconds(self, view: StateView, sample: list[int], now: float) -> float:
         connected, last_upload = self._list_ready_sites(view, now), view.state.last_upload
         distance_seconds = get_extra_reserve_seconds(
-            view.state, len(sample), self.round_trip_seconds
+            view.state, len(sample), self._presence.round_trip_seconds
         ) - get_extra_reserve_seconds(view.state, len(sample))
         return view.expected_pacing.shorten_window(distance_seconds).get_report_seconds(
             [self._presence.get_report(index) for index in sample if index in connected],

@@ -107,7 +107,7 @@ class RecordedCauses:
         return {
             item.profile.site
             for item in self._durations.list_durations(plan, record)
-            if item.exceeds_window(_get_site_seconds(plan))
+            if item.total_seconds > _get_site_seconds(plan)
         }
 
     def _has_delayed_upload(self, record: AttemptRecord) -> bool:
@@ -121,8 +121,9 @@ class RecordedCauses:
         return any(
             wait_seconds + plan.typical_upload_bytes / item.profile.up_rate
             > _get_site_seconds(plan)
+            >= item.total_seconds
             for item in durations
-            if item.profile.up_rate and not item.exceeds_window(_get_site_seconds(plan))
+            if item.profile.up_rate
         )
 
     def _has_lost_reporter(self, record: AttemptRecord) -> bool:

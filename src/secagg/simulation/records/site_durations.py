@@ -24,16 +24,10 @@ class SiteDurations:
     preparation_seconds: float
     """The part of the download that followed the opening, and the training."""
     upload_seconds: float
-    upload_end_range: Interval
-    """Seconds from the opening to a started upload's end: at its link's rate, and as measured."""
 
-    def exceeds_window(self, window_seconds: float) -> bool:
-        """Whether the site was too slow by itself, or a timely upload fell behind its link."""
-        expected_end, measured_end = self.upload_end_range
-        return (
-            self.preparation_seconds + self.upload_seconds > window_seconds
-            or expected_end <= window_seconds < measured_end
-        )
+    @property
+    def total_seconds(self) -> float:
+        return self.preparation_seconds + self.upload_seconds
 
 
 def _compute_transfer_seconds(
@@ -87,18 +81,13 @@ class DurationIndex:
                 for direction in ("download", "upload")
             )
             download_seconds = _compute_transfer_seconds(downloads, profile.down_rate, fault_time)
-            up_rate = profile.up_rate or math.inf
-            measured_seconds = _compute_transfer_seconds(uploads, profile.up_rate, fault_time)
-            start = uploads[0].time - record.opened_at if uploads else 0.0
-            link_seconds = uploads[0].bytes_left / up_rate if uploads else 0.0
+            upload_seconds = max(
+                _compute_transfer_seconds(uploads, profile.up_rate, fault_time),
+                upload_size / (profile.up_rate or math.inf),
+            )
             training_seconds = self._get_training_seconds(record.attempt, profile)
             durations.append(
-                SiteDurations(
-                    profile,
-                    download_seconds + training_seconds,
-                    max(measured_seconds, upload_size / up_rate),
-                    (start + link_seconds, start + measured_seconds),
-                )
+                SiteDurations(profile, download_seconds + training_seconds, upload_seconds)
             )
         return durations
 

@@ -32,7 +32,7 @@ class UploadPlanner(PhasePlanner):
     def plan_step(self, view: StateView, now: float) -> Proposal | None:
         collection, run = self.collection, self.collection.view
         collection.failover_deadline = get_failover_deadline(
-            view.state, run.attempt, run.context.size
+            view.state, run.attempt, run.context.size, self._presence.round_trip_seconds
         )
         collection.update_upload_estimates(now)
         if self._majority_sent_at is None and 2 * collection.count_sent() >= run.uploaders.sum():
