@@ -111,6 +111,19 @@ def test_step_with_a_closure_skips_the_frozen_tensors(optimizer_name, is_keyword
     assert result.model["1.bias"] != source[1].bias.item()
 
 
+def test_closure_gets_the_arguments_of_its_optimizer():
+    class LineSearch(torch.optim.SGD):
+        def step(self, closure):
+            return closure(2, offset=1)
+
+    def fit(module, context):
+        return LineSearch(module.parameters()).step(lambda count, offset: count + offset)
+
+    module = create_module(1).requires_grad_(True)
+
+    assert call_trainer(adapter.create_trainer(module, fit), create_module(0)).sample_count == 3
+
+
 def test_checkpointed_layer_behind_a_frozen_one_is_trained():
     checkpoint = import_extra("torch.utils.checkpoint").checkpoint
 

@@ -63,8 +63,8 @@ def disable_gradients(module: torch.nn.Module, frozen_names: Collection[str]) ->
             for parameter in frozen:
                 parameter.grad = None
 
-        def run_closure(closure: Callable[[], Any]) -> Any:
-            loss = closure()
+        def run_closure(closure: Callable[..., Any], /, *values: Any, **keywords: Any) -> Any:
+            loss = closure(*values, **keywords)
             delete_gradients()
             return loss
 
