@@ -15,5 +15,5 @@ A return to 0.3.0 and a second upgrade give a ledger without recovery IDs, besid
 **Tests.** `test_mark_reveals_only_a_disk_from_before_its_recovery` and `test_migration_deletes_the_mark_from_before_a_downgrade`.
 
 A further independent test returned `data` to snapshots from between `recover` and the restart. The head is then the recovery entry, for which `plan_rebuild` ignored all evidence of a rollback.
-It now waits if a majority of the disks lack entries that they have acknowledged under that recovery's own IDs, and a mark of a later recovery replaces the rolled-back record. The rule only adds a wait,
-and a repeated `recover` ends it, because that has a new ID. The model has no marks. `test_used_recovery_does_not_take_effect_again_after_a_rollback` shows it.
+It now waits if a majority of the disks lack entries that they have acknowledged under that recovery's own IDs, empty ones included. A summary has both the stored record and a mark of a later recovery.
+At first that mark replaced the record, which hid its evidence against two peers, as one more independent test showed. A repeated `recover` ends the wait, because that has a new ID. The model has no marks. `test_used_recovery_does_not_take_effect_again_after_a_rollback` shows it.

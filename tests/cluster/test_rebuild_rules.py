@@ -143,3 +143,12 @@ def test_used_recovery_does_not_take_effect_again_after_a_rollback(
     plan = rules.plan_rebuild("abc", summaries)
 
     assert ("majority of the disks is lost" in str(plan)) == is_refused
+
+
+def test_empty_disks_whose_marks_have_used_a_recovery_keep_it_from_taking_effect():
+    summaries = {"a": RECOVERED}
+    for name in "bc":
+        mark = rules.Acknowledgements((ORIGIN, RECOVERY), ((name, create_header(6, 9).id),))
+        summaries[name] = LedgerSummary(later_mark=mark)
+
+    assert "majority of the disks is lost" in rules.plan_rebuild("abc", summaries)

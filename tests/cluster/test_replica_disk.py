@@ -164,3 +164,16 @@ def test_undo_of_a_copy_keeps_its_record_after_an_io_error(node, monkeypatch, fa
     assert (node.data_directory / "copied-entries").exists()
     undo_uncommitted_copy(node)
     assert ledger.list_ids() == []
+
+
+def test_later_mark_does_not_replace_the_stored_evidence_against_peers(node):
+    evidence, entry_id = DiskEvidence(node), Entry(generation=5, offset=3).id
+    evidence.record_acknowledgements((b"a",), {node.config.name: entry_id, "peer": entry_id})
+    earlier_record = (path := node.data_directory / "disk-evidence").read_bytes()
+    evidence.record_acknowledgements((b"a", b"b"), {node.config.name: entry_id})
+    path.write_bytes(earlier_record)
+
+    summary = DiskEvidence(node).add_findings(LedgerSummary(), None)
+
+    assert "peer" in dict(summary.acknowledgements.entry_ids)
+    assert summary.later_mark.recovery_ids == (b"a", b"b")

@@ -159,7 +159,8 @@ class DiskEvidence:
             summary,
             is_verified=confirmations is not None and confirmations.is_stored(summary.headers),
             is_copy=is_copy or _precedes_recovery(summary.headers, mark),
-            acknowledgements=mark if is_mark_later else _add_mark(stored, mark),
+            acknowledgements=_add_mark(stored, mark),
+            later_mark=mark if is_mark_later else Acknowledgements(),
         )
 
     def _read_mark(self) -> Acknowledgements:

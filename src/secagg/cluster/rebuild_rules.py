@@ -76,6 +76,8 @@ class LedgerSummary(msgspec.Struct, frozen=True, kw_only=True):
     highest_id: EntryId | None = None
     """The highest entry of which the disk has a trace, intact or not."""
     acknowledgements: Acknowledgements = Acknowledgements()
+    later_mark: Acknowledgements = Acknowledgements()
+    """The high-water mark, if it follows a recovery that `acknowledgements` precede."""
     newest_records: tuple[RecordLocation, ...] = ()
     """The result of `summarize_records`."""
     disk_nonce: bytes = b""
@@ -237,14 +239,14 @@ def list_empty_names(summaries: Mapping[str, LedgerSummary]) -> list[str]:
 
 def _list_lagging_names(head: EntryHeader, summaries: Mapping[str, LedgerSummary]) -> set[str]:
     """Return the disks that lack an entry which they have acknowledged in the head's history."""
-    records = (summary.acknowledgements for summary in summaries.values())
+    records = (item for s in summaries.values() for item in (s.acknowledgements, s.later_mark))
     return {
         name
         for record in records
         for name, entry_id in record.entry_ids
         if record.recovery_ids == head.recovery_ids
         and name in summaries
-        and (summaries[name].highest_id or entry_id) < entry_id
+        and (not summaries[name].has_ledger or (summaries[name].highest_id or entry_id) < entry_id)
     }
 
 
