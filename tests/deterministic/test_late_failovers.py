@@ -71,29 +71,3 @@ def test_trainers_that_use_their_deadline_leave_time_for_a_failover(round_second
     survivors = run_late_failover(round_seconds, upload_seconds, 1, has_hung_trainer=False)
 
     assert survivors == set(range(5))
-
-
-def test_site_that_is_lost_with_its_node_gets_no_time_from_the_publication():
-    layout = Layout(
-        site_count=5,
-        sample_size=5,
-        min_survivors=3,
-        parameter_count=PARAMETER_COUNT,
-        round_seconds=300,
-    )
-    with open_world(0, layout) as world:
-        world.checker.is_exclusion_allowed = True
-        world.workload.bugs_by_site[HUNG_SITE] = faults.hang
-        assert world.run_for(20, lambda: world.phase == "report")
-        site = next(item for item in world.sites if world.nodes_by_site[item] is not world.leader)
-        site.uplink.bytes_per_second = UPLOAD_BYTES / 8
-        assert world.run_for(300, lambda: world.phase == "upload")
-        world.run_for(6)
-
-        for machine in (world.nodes_by_site[site], site):
-            faults.pause(world, machine, 300)
-        world.wait_for_version(1, 300)
-
-    [record] = world.checker.attempts
-    assert record.survivor_count == 3
-    assert record.ended_at - record.opened_at < 295

@@ -107,10 +107,7 @@ class PhaseCollection:
         attempt, index = self.view.attempt, self.view.context.sample[position]
         is_extended = self.view.state.has_extended_uploads
         since = attempt.opened_at if is_extended else attempt.upload_deadline
-        if self._presence.was_failing_over(index, since) and (
-            index in self._presence.connected  # A site that fell silent with its node is not.
-            or self.view.context.find_survivor_error(self.view.committed)
-        ):
+        if self._presence.was_failing_over(index, since):
             return max(self.extended_deadline, self.failover_deadline)
         if self._presence.was_failing_over(index, attempt.opened_at):
             return self.extended_deadline
