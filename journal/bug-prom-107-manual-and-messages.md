@@ -17,7 +17,7 @@ further training, were then run on three replicas with two training jobs. So was
 | `model tag` and `model get --version` refused a tag, and `site check` the `--job` of `site run`. | They accept them. | `tests/cli/test_option_forms.py` |
 | The restart steps omitted that `accept-loss` precedes `coordinator replace`. `--follow` called a missing file unchanged. The help of `--frozen` was wrong. | Text. | None |
 | `archive.json` was refused with a regular expression, and an unknown key had no position. | Each rule is in words. The key stays unnamed, because it may be a credential, but its object and the valid keys are given. | `test_invalid_prefix_is_explained_without_a_regular_expression`, `test_invalid_config_is_refused_without_its_values` |
-| A wrong region and a lifecycle rule were not named, and any 404 counted as a lost object. | Their error codes have causes. Only `NoSuchKey` is a loss. | `test_refused_read_names_its_cause_and_is_no_loss` |
+| A wrong region and a lifecycle rule were not named, and any 404 counted as a lost object. | Their error codes have causes. Only `NoSuchKey` or an empty 404 is a loss. Requiring the code came first, and a case of LOSS-98 showed that it hid the losses of a server that sends none. | `test_refused_read_names_its_cause_and_is_no_loss` |
 | Without time zone files, `TZ=Europe/Berlin` meant UTC. | `--available` is refused. It asks libc, because `zoneinfo` may find other files. | `test_hours_in_a_time_zone_without_a_file_are_refused` |
 | A standby trainer ignored the cgroup's memory limit. | The site's processes count against it. Not run under a real limit. | `test_memory_for_a_standby_is_within_the_limit_of_the_control_group` |
 

@@ -8,7 +8,7 @@ from safetensors.numpy import save_file
 
 from secagg.protocol.wire import create_blob_ref
 from secagg.storage.archive.config import DestinationConfig
-from secagg.storage.archive.destination import Destination, DestinationError
+from secagg.storage.archive.destination import BadObjectError, Destination, DestinationError
 from tests.storage.test_archive_buckets import DATA, open_buckets, store_blob
 from tests.support.commands import read_error_output, run_command
 from tests.support.mock_s3 import MockS3Server
@@ -57,6 +57,15 @@ def node_path(tmp_path):
     save_file({"weight": np.zeros(2, np.float32)}, model_path := tmp_path / "model.safetensors")
     run_command("init", tmp_path / "f", "--model", model_path, "--sites", 3, "--replicas", 1)
     return tmp_path / "f/coordinators/replica-1"
+
+
+def test_server_whose_404_has_no_body_can_report_a_missing_object(tmp_path):
+    with MockS3Server("east") as server:
+        server.error_response = 404, b""
+        destination = Destination(DestinationConfig(**server.describe_destination()), "f", tmp_path)
+
+        with pytest.raises(BadObjectError, match="missing"):
+            asyncio.run(destination.read_blob("default", create_blob_ref(1, DATA)))
 
 
 @pytest.mark.parametrize(

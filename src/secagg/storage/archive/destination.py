@@ -246,7 +246,9 @@ class Destination:
                 async with asyncio.timeout(STALL_SECONDS):
                     result = await self._store.get_async(f"{job}/{get_object_name(blob)}")
             except FileNotFoundError as error:
-                if "NoSuchKey" not in str(error):  # A wrong bucket or a proxy's 404 is no loss.
+                # A wrong bucket or a proxy's page is no loss, but a server may send no error code.
+                has_body = not str(error).splitlines()[0].endswith("404 Not Found: ")
+                if has_body and "NoSuchKey" not in str(error):
                     raise
                 raise BadObjectError(self.name, blob, "missing") from None
             if result.meta["size"] != blob.size:
