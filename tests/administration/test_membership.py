@@ -1,6 +1,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from secagg.administration.authority.membership import (
     Decision,
@@ -46,7 +47,12 @@ def test_approval_appends_site_with_known_spelling_and_is_idempotent(authority):
         2,
         5,
     )
-    assert approve_requests(authority, state, [request], rows, {}).state == state
+    repeated = approve_requests(authority, state, [request], rows, {}).state
+    # The repetition issues a certificate again, which ends later once the second has changed.
+    assert repeated.site_expiries["new"] >= state.site_expiries["new"]
+    assert repeated == replace(
+        state, site_expiries=state.site_expiries | {"new": repeated.site_expiries["new"]}
+    )
 
 
 @pytest.mark.parametrize(
