@@ -68,7 +68,7 @@ async def start_replicas(path, middlewares_by_index=None, distances=None):
     federation = create_small_federation(path / "federation")
     stores = [BlobStore(path / str(index)) for index in range(3)]
     async with contextlib.AsyncExitStack() as stack:
-        endpoints = []
+        endpoints, replicators = [], []
         client = HttpClient(create_client_context(federation.get_site_directory("site-1")))
 
         def create_replicator(index):
@@ -80,12 +80,14 @@ async def start_replicas(path, middlewares_by_index=None, distances=None):
                 distances=distances or Distances(),
                 linked_nodes=(),
                 get_worker_endpoint=lambda endpoint: endpoint,
+                get_core_endpoint=lambda endpoint: endpoint,
             )
             return BlobReplicator(stores[index], peers)
 
         for index in range(len(stores)):
             application = web.Application(middlewares=(middlewares_by_index or {}).get(index, ()))
-            application.add_routes(list_blob_routes(create_replicator(index)))
+            replicators.append(item := create_replicator(index))
+            application.add_routes([*list_blob_routes(item), item.offers.create_route()])
             runner = web.AppRunner(application, handler_cancellation=True, **HANDLER_OPTIONS)
             await runner.setup()
             server = serve_tls(federation.node_directories[0], runner.server)
@@ -93,7 +95,7 @@ async def start_replicas(path, middlewares_by_index=None, distances=None):
                 Endpoint(str(index), "127.0.0.1", await stack.enter_async_context(server))
             )
         await stack.enter_async_context(client)
-        yield create_replicator(0), stores
+        yield replicators[0], stores
 
 
 def create_complete_stream():

@@ -3,22 +3,21 @@
 import asyncio
 from collections import Counter
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import numpy as np
 import pytest
 import safetensors.numpy
 from aiohttp import web
 
-from secagg.coordinator import blob_pull
 from secagg.coordinator.blob_pull import PULL_PATH, announce_pull
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.distances import MAX_PULL_STREAM_COUNT, MAX_STREAM_COUNT, Distances
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.range_download import RANGE_BYTES, plan_ranges
-from secagg.protocol.vector.delta import create_delta
+from secagg.protocol.vector.delta import create_delta, encode_block, encode_delta_header
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import create_blob_ref
+from secagg.storage.blobs import BlobWriter
 from tests.coordinator.test_blob_streams import ATTEMPT, refuse_requests, start_replicas
 from tests.support.corruption import CORRUPTIONS
 from tests.support.polling import wait_until
@@ -28,7 +27,7 @@ CHANGES = np.random.default_rng(1).integers(-100, 100, size=2**19, dtype=np.int3
 BASE, MODEL, OTHER_MODEL = (
     safetensors.numpy.save({"weight": BASE_VALUES + factor * CHANGES}) for factor in range(3)
 )
-DELTA, OTHER_DELTA = (create_delta(Model(BASE), Model(data), []) for data in (MODEL, OTHER_MODEL))
+DELTA = create_delta(Model(BASE), Model(MODEL), [])
 BASE_BLOB, MODEL_BLOB = create_blob_ref(0, BASE), create_blob_ref(ATTEMPT, MODEL)
 DELTA_BLOB = create_blob_ref(ATTEMPT, DELTA)
 
@@ -52,8 +51,17 @@ def create_request_counter(counts):
     return count_requests
 
 
-async def store_model(replicator, delta=DELTA):
-    streams = [BlobStream(ATTEMPT, data) for data in (MODEL, delta)]
+def split_delta(target):
+    base, grids = Model(BASE), ((),)
+    blocks = (encode_block(base, Model(target), grids, *item) for item in base.block_ranges)
+    return [encode_delta_header(grids, len(base.block_ranges)), *blocks]
+
+
+async def store_model(replicator, delta_chunks=None):
+    header, *blocks = delta_chunks or split_delta(MODEL)
+    streams = [BlobStream(ATTEMPT, data) for data in (MODEL, header)]
+    for block in blocks:
+        streams[1].append_chunk(block)
     for stream in streams:
         stream.mark_complete()
     return await replicator.store_model_on_majority(*streams, BASE_BLOB)
@@ -63,13 +71,21 @@ def has_version(store):
     return all(store.read_blob(ATTEMPT, blob.digest) for blob in (MODEL_BLOB, DELTA_BLOB))
 
 
-def test_distant_replicas_download_only_the_delta_in_ranges(tmp_path, monkeypatch):
-    # A slow local fsync would otherwise make the sender fall back to its memory.
-    monkeypatch.setattr("secagg.coordinator.replication._HEDGE_SECONDS", 60.0)
+def create_response_recorder(sizes):
+    @web.middleware
+    async def record_size(request, handler):
+        response = await handler(request)
+        sizes.append(len(response.body))
+        return response
 
+    return record_size
+
+
+def test_distant_replicas_download_only_the_delta_in_ranges(tmp_path):
     async def check():
-        counts = Counter()
-        middlewares = {index: [create_request_counter(counts)] for index in range(3)}
+        counts, sizes = Counter(), []
+        middlewares = {index: [create_request_counter(counts)] for index in (1, 2)}
+        middlewares[0] = [create_response_recorder(sizes)]
         async with start_replicas(tmp_path, middlewares, DISTANCES) as (replicator, stores):
             for store in stores:
                 store.write_blob(0, BASE)
@@ -77,11 +93,39 @@ def test_distant_replicas_download_only_the_delta_in_ranges(tmp_path, monkeypatc
             assert sum(map(has_version, stores)) >= 2
             await wait_until(lambda: all(map(has_version, stores)))
             assert stores[1].read_blob(0, BASE_BLOB.digest) == BASE
-        range_count = sum(
-            len(plan_ranges(0, len(DELTA), DISTANCES.get_pull_stream_count(name))) for name in "12"
-        )
-        assert range_count > 2
-        assert counts == {("POST", PULL_PATH): 2, ("GET", DELTA_BLOB.digest.hex()): range_count}
+        assert counts == {("POST", PULL_PATH): 2}
+        assert max(sizes) <= RANGE_BYTES < len(DELTA)
+        assert 2 * len(DELTA) < sum(sizes) < 2 * len(DELTA) + 1000
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize("is_completed", [True, False], ids=["completed", "cancelled"])
+def test_replica_rebuilds_during_the_decoding_but_names_only_a_complete_version(
+    tmp_path, is_completed
+):
+    def list_temporary_sizes(store):
+        return [path.stat().st_size for path in store.directory.glob(f"{ATTEMPT}/.*")]
+
+    async def check():
+        async with start_replicas(tmp_path, distances=DISTANCES) as (replicator, stores):
+            for store in stores:
+                store.write_blob(0, BASE)
+            header, *blocks = split_delta(MODEL)
+            model, delta = BlobStream(ATTEMPT, MODEL), BlobStream(ATTEMPT, header)
+            task = asyncio.create_task(replicator.store_model_on_majority(model, delta, BASE_BLOB))
+            for block in blocks:
+                delta.append_chunk(block)
+            await wait_until(lambda: max(list_temporary_sizes(stores[1]), default=0) > len(DELTA))
+            assert not any(store.list_digests(ATTEMPT) for store in stores)
+            if is_completed:
+                model.mark_complete()
+                delta.mark_complete()
+                assert await task == (MODEL_BLOB, DELTA_BLOB)
+                await wait_until(lambda: all(map(has_version, stores)))
+            else:
+                task.cancel()
+                await wait_until(lambda: not list(tmp_path.glob(f"[0-2]/{ATTEMPT}/*")))
 
     asyncio.run(check())
 
@@ -101,7 +145,16 @@ def test_replica_without_an_intact_base_counts_only_with_the_whole_model(tmp_pat
     asyncio.run(check())
 
 
-@pytest.mark.parametrize("delta", [OTHER_DELTA, b"\0" * 1000], ids=["other_result", "malformed"])
+@pytest.mark.parametrize(
+    "delta",
+    [
+        pytest.param(split_delta(OTHER_MODEL), id="other_result"),
+        pytest.param([b"\0" * 1000], id="malformed"),
+        pytest.param([*split_delta(MODEL)[:2], b"\0" * 1000], id="malformed_block"),
+        pytest.param(split_delta(MODEL)[:-1], id="missing_block"),
+        pytest.param([*split_delta(MODEL), split_delta(MODEL)[-1]], id="extra_block"),
+    ],
+)
 def test_delta_that_does_not_yield_the_model_is_not_trusted(tmp_path, delta):
     async def check():
         middlewares = {2: [refuse_requests]}
@@ -119,6 +172,7 @@ def test_stored_delta_alone_does_not_count(tmp_path, monkeypatch):
         counts = Counter()
         middlewares = {1: [create_request_counter(counts), refuse_puts], 2: [refuse_requests]}
         async with start_replicas(tmp_path, middlewares, DISTANCES) as (replicator, stores):
+            stores[1].write_blob(0, BASE)
             task = asyncio.create_task(store_model(replicator))
             await wait_until(lambda: counts["POST", PULL_PATH] >= 3 or task.done())
             assert stores[1].has_blob(DELTA_BLOB)
@@ -129,14 +183,19 @@ def test_stored_delta_alone_does_not_count(tmp_path, monkeypatch):
     async def refuse_puts(request, handler):
         return web.Response(status=503) if request.method == "PUT" else await handler(request)
 
-    monkeypatch.setattr(blob_pull, "rebuild_from_delta", Mock(side_effect=OSError("disk is full")))
+    def commit_unless_on_follower(writer, commit=BlobWriter.commit):
+        if writer._directory.parent.name == "1":
+            raise OSError("disk is full")
+        return commit(writer)
+
+    monkeypatch.setattr(BlobWriter, "commit", commit_unless_on_follower)
     asyncio.run(check())
 
 
-@pytest.mark.parametrize("fault", ["failed_disk", "refusing_worker"])
+@pytest.mark.parametrize("fault", ["failed_disk", "refusing_core"])
 def test_sender_that_cannot_serve_a_pull_sends_from_memory(tmp_path, fault):
     async def check():
-        middlewares = {0: [refuse_requests]} if fault == "refusing_worker" else {}
+        middlewares = {0: [refuse_requests]} if fault == "refusing_core" else {}
         async with start_replicas(tmp_path, middlewares, DISTANCES) as (replicator, stores):
             if fault == "failed_disk":
                 stores[0].directory.touch()

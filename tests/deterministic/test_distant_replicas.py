@@ -4,8 +4,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from secagg.coordinator import blob_pull, range_download, replication
+from secagg.coordinator import range_download, replication
 from secagg.coordinator.distances import Distances
+from secagg.coordinator.model_rebuild import ModelRebuilder
 from secagg.coordinator.probes import Probes
 from secagg.protocol.jobs import DEFAULT_JOB
 from tests.deterministic import faults
@@ -26,8 +27,8 @@ def rebuild(monkeypatch):
     monkeypatch.setattr(Distances, "get_round_trip_seconds", get_round_trip_seconds)
     monkeypatch.setattr(replication, "RANGE_BYTES", 0)
     monkeypatch.setattr(range_download, "RANGE_BYTES", 2**14)
-    spy = Mock(wraps=blob_pull.rebuild_from_delta)
-    monkeypatch.setattr(blob_pull, "rebuild_from_delta", spy)
+    spy = Mock(wraps=ModelRebuilder.commit_blobs)
+    monkeypatch.setattr(ModelRebuilder, "commit_blobs", lambda *arguments: spy(*arguments))
     return spy
 
 

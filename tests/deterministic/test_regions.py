@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from secagg.coordinator import blob_pull
+from secagg.coordinator.model_rebuild import ModelRebuilder
 from secagg.protocol.descriptor import Descriptor
 from secagg.protocol.operations import AbortReason
 from secagg.protocol.wire import decode
@@ -64,13 +64,13 @@ def measure_publication_seconds(world):
     ("phase", "seed"), [("upload", 0), ("upload", 1), ("upload", 2), ("report", 3), ("reveal", 4)]
 )
 def test_lost_region_costs_no_attempt_while_min_survivors_remain(monkeypatch, phase, seed):
-    rebuilt_models, rebuild = [], blob_pull.rebuild_from_delta
+    rebuilt_models, rebuild = [], ModelRebuilder.commit_blobs
 
-    def record_rebuild(store, base, delta, model):
+    def record_rebuild(rebuilder, delta, model):
         rebuilt_models.append(model)
-        return rebuild(store, base, delta, model)
+        return rebuild(rebuilder, delta, model)
 
-    monkeypatch.setattr(blob_pull, "rebuild_from_delta", record_rebuild)
+    monkeypatch.setattr(ModelRebuilder, "commit_blobs", record_rebuild)
     with open_world(seed, create_layout(9, min_survivors=6)) as world:
         start_regions(world)
         lose_region(world, phase, world.generator.sample(range(9), 3))

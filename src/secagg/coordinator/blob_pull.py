@@ -1,29 +1,33 @@
-"""A distant replica downloads a blob from its sender's disk, instead of receiving one stream.
+"""A distant replica downloads a blob from its sender's memory, instead of receiving one stream.
 
 One process thus gets all connections of the transfer, and hashes the bytes before it writes them.
 It rebuilds a model from its delta if it has an intact base. Either way, it confirms only after the
 verified files are durable, so a pull counts toward a majority exactly as a received copy does.
 
-If the sender's disk or workers fail, it sends the blobs from memory instead, on one connection
-each. Checkpoints go to the leader and then to the nearest replicas, and a version goes to all
-distant replicas at once.
+If a pull fails, the sender pushes the blobs instead, on one connection each. Checkpoints go to the
+leader and then to the nearest replicas, and a version goes to all distant replicas at once.
 """
 
 import asyncio
 import contextlib
+import functools
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import dataclass
 from typing import Annotated
 
 import msgspec
 
 from secagg.concurrency import get_monotonic_time, run_in_thread_to_completion
+from secagg.coordinator.blob_offers import get_offer_path
 from secagg.coordinator.distances import MAX_PULL_STREAM_COUNT
+from secagg.coordinator.model_rebuild import ModelRebuilder
+from secagg.coordinator.range_download import iterate_ranges
 from secagg.errors import ProtocolError
-from secagg.protocol.vector.delta import apply_delta
-from secagg.protocol.vector.model import Model
-from secagg.protocol.wire import DIGEST_BYTES, BlobRef, Document
+from secagg.protocol.messages import Endpoint
+from secagg.protocol.wire import DIGEST_BYTES, BlobRef, BytesLike, Document, decode
 from secagg.storage.blobs import BlobStore
+from secagg.transport.client import HttpClient
 
 logger = logging.getLogger(__name__)
 
@@ -38,33 +42,31 @@ _POLL_SECONDS = 0.1
 
 
 class DerivedModel(Document, frozen=True):
-    blob: BlobRef
+    """A model that the sender is still decoding."""
+
+    attempt: int
     base: BlobRef
+    frames_offer_id: int
+    """Of its delta, as `frame_chunks` returns it."""
+    summary_offer_id: int
+
+
+class VersionSummary(Document, frozen=True):
+    """The sender completes this offer only once the version has passed its checksum."""
+
+    model: BlobRef
+    delta: BlobRef
+    frames_size: int
 
 
 class Pull(Document, frozen=True):
     source_name: str
     stream_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PULL_STREAM_COUNT)]
-    blob: BlobRef
+    offer_id: int
+    """Of the whole blob or model."""
+    blob: BlobRef | None = None
     model: DerivedModel | None = None
-    """If set, `blob` is the delta that yields this model, which the replica stores too."""
-
-
-def rebuild_from_delta(store: BlobStore, base: BlobRef, delta: BlobRef, model: BlobRef) -> bool:
-    """Store `model` durably. Return False if an input is missing or the result differs."""
-    base_data, delta_data = (store.read_blob(blob.attempt, blob.digest) for blob in (base, delta))
-    if base_data is None or delta_data is None:
-        return False
-    try:
-        # The base is a private copy, so overwriting it saves the memory of one model.
-        result = apply_delta(Model(memoryview(base_data.obj)), delta_data, overwrite_base=True)
-        with store.create_writer(model.attempt, model.digest) as writer:
-            writer.write_chunks([result.data])
-            writer.commit()
-    except ProtocolError as error:
-        logger.error("cannot rebuild the model of attempt %d: %s", model.attempt, error)
-        return False
-    return True
+    """Exactly one of the two is set."""
 
 
 def announce_pull(store: BlobStore) -> contextlib.AbstractAsyncContextManager[None]:
@@ -80,17 +82,106 @@ async def wait_for_pulls(store: BlobStore) -> None:
         await asyncio.sleep(_POLL_SECONDS)
 
 
-async def store_pulled_blobs(
-    store: BlobStore, pull: Pull, download_blob: Callable[[BlobRef], Awaitable[object]]
+async def write_batches(
+    store: BlobStore,
+    attempt: int,
+    expected_digest: bytes | None,
+    batches: AsyncIterator[Sequence[BytesLike]],
+) -> BlobRef:
+    """Return only after the blob is durable."""
+    writer = await asyncio.to_thread(store.create_writer, attempt, expected_digest)
+    try:
+        await _consume_batches(batches, writer.write_chunks)
+        return await run_in_thread_to_completion(writer.commit)
+    finally:
+        await run_in_thread_to_completion(writer.close)
+
+
+async def _consume_batches(
+    batches: AsyncIterator[Sequence[BytesLike]], consume: Callable[[Sequence[BytesLike]], None]
 ) -> None:
-    """The locks make the node's other processes wait for the files, instead of fetching them."""
-    async with contextlib.AsyncExitStack() as stack:
-        if (model := pull.model) is not None:
-            await stack.enter_async_context(store.lock_blob(model.blob, timeout_seconds=0))
-        async with store.lock_blob(pull.blob, timeout_seconds=0):
-            await download_blob(pull.blob)
-        if model is not None and not await run_in_thread_to_completion(
-            lambda: rebuild_from_delta(store, model.base, pull.blob, model.blob)
-        ):
-            logger.warning("downloading the whole model of attempt %d", model.blob.attempt)
-            await download_blob(model.blob)
+    """A thread consumes each batch while the next one arrives."""
+    batch = await anext(batches, None)
+    while batch is not None:
+        task = asyncio.create_task(run_in_thread_to_completion(functools.partial(consume, batch)))
+        try:
+            batch = await anext(batches, None)
+        finally:
+            await task
+
+
+@dataclass(frozen=True)
+class PullReceiver:
+    """Performs one pull. Its locks make the node's other processes wait, instead of fetching."""
+
+    store: BlobStore
+    client: HttpClient
+    endpoint: Endpoint
+    """Of the sender's core."""
+    pull: Pull
+    report_progress: Callable[[], Awaitable[None]]
+    timeout_seconds: float
+
+    async def store_blobs(self) -> None:
+        if self.pull.model is not None:
+            await self._store_version(self.pull.model)
+        elif (blob := self.pull.blob) is not None:
+            async with self.store.lock_blob(blob, timeout_seconds=0):
+                await self._download_blob(blob)
+        else:
+            raise ProtocolError("a pull needs blob or model")
+
+    async def _iterate_offer(
+        self, offer_id: int, size: int | asyncio.Future[int]
+    ) -> AsyncGenerator[list[bytes], None]:
+        batches = iterate_ranges(
+            self.client,
+            self.endpoint,
+            get_offer_path(offer_id),
+            size=size,
+            stream_count=self.pull.stream_count,
+            timeout_seconds=self.timeout_seconds,
+        )
+        async with contextlib.aclosing(batches):
+            async for batch in batches:
+                await self.report_progress()
+                yield batch
+
+    async def _download_blob(self, blob: BlobRef) -> None:
+        async with contextlib.aclosing(self._iterate_offer(self.pull.offer_id, blob.size)) as items:
+            await write_batches(self.store, blob.attempt, blob.digest, items)
+
+    async def _store_version(self, model: DerivedModel) -> None:
+        async with contextlib.AsyncExitStack() as locks, contextlib.AsyncExitStack() as stack:
+            summaries: list[VersionSummary] = []
+
+            async def fetch_frames_size() -> int:
+                path = get_offer_path(model.summary_offer_id)
+                body = await self.client.request(
+                    self.endpoint, "GET", path, timeout_seconds=self.timeout_seconds
+                )
+                summaries.append(summary := decode(body, VersionSummary))
+                for blob in (summary.model, summary.delta):
+                    await locks.enter_async_context(self.store.lock_blob(blob, timeout_seconds=0))
+                return summary.frames_size
+
+            @functools.cache
+            def get_rebuilder() -> ModelRebuilder:
+                """The first batch loads the base, so that the download does not wait for that."""
+                rebuilder = ModelRebuilder(self.store, model.attempt, model.base)
+                stack.push_async_callback(run_in_thread_to_completion, rebuilder.close)
+                return rebuilder
+
+            size = asyncio.create_task(fetch_frames_size())
+            stack.push_async_callback(lambda: asyncio.gather(size, return_exceptions=True))
+            stack.callback(size.cancel)
+            batches = self._iterate_offer(model.frames_offer_id, size)
+            async with contextlib.aclosing(batches):
+                await _consume_batches(batches, lambda batch: get_rebuilder().write_frames(batch))
+            await size
+            (summary,) = summaries
+            if not await run_in_thread_to_completion(
+                lambda: get_rebuilder().commit_blobs(summary.delta, summary.model)
+            ):
+                logger.warning("downloading the whole model of attempt %d", model.attempt)
+                await self._download_blob(summary.model)

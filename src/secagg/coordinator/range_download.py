@@ -6,6 +6,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable
 
 from secagg.errors import ProtocolError
 from secagg.protocol.messages import Endpoint
+from secagg.transport.client import HttpClient
 from secagg.transport.job_client import JobClient
 
 RANGE_BYTES = 256 * 1024
@@ -29,11 +30,11 @@ def plan_ranges(offset: int, size: int, stream_count: int) -> list[tuple[int, in
 
 
 async def iterate_ranges(
-    client: JobClient,
+    client: JobClient | HttpClient,
     endpoint: Endpoint,
     path: str,
     *,
-    size: int,
+    size: int | asyncio.Future[int],
     offset: int = 0,
     stream_count: int,
     timeout_seconds: float,
@@ -41,12 +42,27 @@ async def iterate_ranges(
 ) -> AsyncGenerator[list[bytes], None]:
     """Yield the bytes from `offset` to `size`, in batches of all ranges that are complete.
 
-    The caller must close the generator, and verify the bytes.
+    `size` is a future if the file still grows. The server then delays each response until it has
+    the range. The caller must close the generator, and verify the bytes.
     """
     streams = asyncio.Semaphore(stream_count)
+    last_ranges: deque[tuple[int, int]] | None = None
 
-    async def download_range(start: int, stop: int) -> bytes:
-        async with streams:
+    def take_range() -> tuple[int, int] | None:
+        nonlocal offset, last_ranges
+        if last_ranges is None:
+            if not isinstance(size, int) and not size.done():
+                offset += RANGE_BYTES
+                return offset - RANGE_BYTES, offset
+            final_size = size if isinstance(size, int) else size.result()
+            last_ranges = deque(plan_ranges(offset, final_size, stream_count))
+        return last_ranges.popleft() if last_ranges else None
+
+    async def download_next_range() -> bytes:
+        async with streams:  # It is fair, so the tasks take the ranges in their order.
+            if (byte_range := take_range()) is None:
+                return b""
+            start, stop = byte_range
             if before_range is not None:
                 await before_range()
             body = await client.request(
@@ -57,23 +73,29 @@ async def iterate_ranges(
                 timeout_seconds=timeout_seconds,
                 max_response_bytes=stop - start,
             )
+        if len(body) != stop - start and not isinstance(size, int):
+            stop = max(start, min(stop, await asyncio.shield(size)))
         if len(body) != stop - start:
             raise ProtocolError(
                 f"{endpoint.name} sent {len(body)} bytes at offset={start}, expected {stop - start}"
             )
         return body
 
-    ranges = deque(plan_ranges(offset, size, stream_count))
+    max_count = _BUFFERED_RANGES_PER_STREAM * stream_count
+    if isinstance(size, int):
+        last_ranges = deque(plan_ranges(offset, size, stream_count))
+        max_count = min(max_count, len(last_ranges))
     downloads: deque[asyncio.Task[bytes]] = deque()
     try:
-        while ranges or downloads:
-            while ranges and len(downloads) < _BUFFERED_RANGES_PER_STREAM * stream_count:
-                downloads.append(task := asyncio.create_task(download_range(*ranges.popleft())))
+        while last_ranges is None or last_ranges or downloads:
+            while (last_ranges is None or last_ranges) and len(downloads) < max_count:
+                downloads.append(task := asyncio.create_task(download_next_range()))
                 task.add_done_callback(lambda task: task.cancelled() or task.exception())
             batch = [await downloads.popleft()]
             while downloads and downloads[0].done():
                 batch.append(downloads.popleft().result())
-            yield batch
+            if any(batch):
+                yield batch
     finally:
         for task in downloads:
             task.cancel()

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import itertools
 import logging
 from collections.abc import (
@@ -24,18 +23,22 @@ from weakref import WeakValueDictionary
 import aiohttp
 import numpy as np
 
-from secagg.concurrency import retry_until_available, run_in_thread_to_completion
+from secagg.concurrency import retry_until_available
 from secagg.configuration import NodeAddress
+from secagg.coordinator.blob_offers import BlobOffers
 from secagg.coordinator.blob_pull import (
     PULL_PATH,
     STORED_MARKER,
     DerivedModel,
     Pull,
+    PullReceiver,
+    VersionSummary,
     announce_pull,
-    store_pulled_blobs,
     wait_for_pulls,
+    write_batches,
 )
 from secagg.coordinator.blob_stream import BlobStream
+from secagg.coordinator.model_rebuild import frame_chunks
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.range_download import RANGE_BYTES, iterate_ranges
 from secagg.coordinator.replication_progress import ReplicationProgress
@@ -89,6 +92,8 @@ class BlobReplicator:
         """Without `should_hold_model`, or of an archived job, a view has only a model header."""
         self.local, self._peers = local, peers
         self.progress = ReplicationProgress()
+        self.offers = BlobOffers()
+        """Only a core serves them, and only a core stores blobs on other nodes."""
         self.federation_blobs = self
         """The default job's replicator, whose directory also holds the rosters and renewals."""
         self._job = DEFAULT_JOB
@@ -107,7 +112,7 @@ class BlobReplicator:
         other = BlobReplicator(
             BlobStore(directory), self._peers, should_hold_model=self._should_hold_model
         )
-        other.progress = self.progress
+        other.progress, other.offers = self.progress, self.offers
         other.federation_blobs = self
         other._job = job
         return other
@@ -314,13 +319,8 @@ class BlobReplicator:
     async def _fetch(
         self, node: NodeAddress, blob: BlobRef, has_response: asyncio.Event, is_urgent: bool
     ) -> None:
-        async def report_progress() -> None:
-            has_response.set()
-
         if (stream_count := self._peers.distances.get_stream_count(node.name)) > 1:
-            return await self._fetch_ranges(
-                node, blob, stream_count, report_progress, is_urgent=is_urgent
-            )
+            return await self._fetch_ranges(node, blob, stream_count, has_response, is_urgent)
         async with self.client.open_response(
             self._peers.get_worker_endpoint(node),
             "GET",
@@ -335,18 +335,17 @@ class BlobReplicator:
         node: NodeAddress,
         blob: BlobRef,
         stream_count: int,
-        report_progress: Callable[[], Awaitable[None]],
-        *,
-        is_urgent: bool = True,
+        has_response: asyncio.Event,
+        is_urgent: bool,
     ) -> None:
         async def iterate_reported_batches() -> AsyncIterator[Sequence[BytesLike]]:
             async for batch in batches:
-                await report_progress()
+                has_response.set()
                 yield batch
 
         batches = self._iterate_ranges(node, blob, stream_count, is_urgent=is_urgent)
         async with contextlib.aclosing(batches):
-            await self._write_batches(blob.attempt, blob.digest, iterate_reported_batches())
+            await write_batches(self.local, blob.attempt, blob.digest, iterate_reported_batches())
 
     def _iterate_ranges(
         self, node: NodeAddress, blob: BlobRef, stream_count: int, *, is_urgent: bool = True
@@ -369,28 +368,7 @@ class BlobReplicator:
         self, attempt: int, expected_digest: bytes | None, stream: aiohttp.StreamReader
     ) -> BlobRef:
         """Return only after the blob is durable on the local disk."""
-        return await self._write_batches(attempt, expected_digest, _iterate_batches(stream))
-
-    async def _write_batches(
-        self,
-        attempt: int,
-        expected_digest: bytes | None,
-        batches: AsyncIterator[Sequence[BytesLike]],
-    ) -> BlobRef:
-        """A thread hashes and writes each batch while the next one arrives."""
-        writer = await asyncio.to_thread(self.local.create_writer, attempt, expected_digest)
-        try:
-            batch = await anext(batches, None)
-            while batch is not None:
-                write = functools.partial(writer.write_chunks, batch)
-                writing = asyncio.create_task(run_in_thread_to_completion(write))
-                try:
-                    batch = await anext(batches, None)
-                finally:
-                    await writing
-            return await run_in_thread_to_completion(writer.commit)
-        finally:
-            await run_in_thread_to_completion(writer.close)
+        return await write_batches(self.local, attempt, expected_digest, _iterate_batches(stream))
 
     async def store_on_majority(self, blob: BlobRef, data: BytesLike, *, copy_to_all: bool) -> None:
         """Return once a majority of replicas has fsynced `data`.
@@ -462,7 +440,8 @@ class BlobReplicator:
     ) -> tuple[BlobRef, BlobRef]:
         """Like `store_stream_on_majority` for both. A distant replica gets only `delta`.
 
-        It counts once it has rebuilt the model from `base`, and has verified and fsynced it.
+        Its first chunk must be the header, and each other one a block. The replica applies them as
+        they arrive, and counts once it has verified and fsynced the model rebuilt from `base`.
         """
         delta_blob, model_blob = await self._store_streams([delta, model], base)
         return model_blob, delta_blob
@@ -481,7 +460,25 @@ class BlobReplicator:
         }
         for task in early_copies.values():
             task.add_done_callback(_consume_exception)
-        local_copies = [task for key, task in early_copies.items() if key[0] == peers.config.name]
+        frames, summary = (BlobStream(streams[0].attempt, b"") for _ in range(2))
+        early_pulls: dict[str, asyncio.Task[bool]] = {}
+
+        async def request_pull(replica: NodeAddress) -> bool:
+            if base is None:
+                return await self._request_pull(replica, streams[-1], blob=blobs[-1])
+            with (
+                self.offers.offer_stream(frames) as frames_id,
+                self.offers.offer_stream(summary) as summary_id,
+            ):
+                model = DerivedModel(frames.attempt, base, frames_id, summary_id)
+                return await self._request_pull(replica, streams[-1], model=model)
+
+        async def complete_pull(replica: NodeAddress) -> bool:
+            """A pull that has failed by now may have timed out while the source was slow."""
+            task = early_pulls.pop(replica.name, None)
+            if task is None or (task.done() and not task.result()):
+                return await request_pull(replica)
+            return await task
 
         async def complete_stream(replica: NodeAddress, stream: BlobStream, blob: BlobRef) -> None:
             with contextlib.suppress(*_TRANSFER_ERRORS):
@@ -491,18 +488,27 @@ class BlobReplicator:
             await self._store_stream(replica, stream, blob)
 
         async def complete_copy(replica: NodeAddress) -> None:
-            model = DerivedModel(blobs[-1], base) if base else None
             if not (
                 replica.name in distant_names
                 and blobs[-1].size > RANGE_BYTES
-                and await self._request_pull(replica, blobs[0], local_copies, model)
+                and await complete_pull(replica)
             ):
                 await _gather_or_cancel(
                     complete_stream(replica, *pair) for pair in zip(streams, blobs, strict=True)
                 )
 
+        framing = None
+        if base is not None and distant_names:
+            framing = asyncio.create_task(frame_chunks(streams[0], frames))
+            for replica in replicas:
+                if replica.name in distant_names and base.size > RANGE_BYTES:
+                    early_pulls[replica.name] = asyncio.create_task(request_pull(replica))
         try:
             blobs = await _gather_or_cancel(stream.compute_blob_ref() for stream in streams)
+            if framing is not None:
+                await framing
+                summary.append_chunk(encode(VersionSummary(blobs[-1], blobs[0], frames.size)))
+                summary.mark_complete()
             await retry_until_available(
                 lambda: self._run_hedged(
                     blobs[-1],
@@ -515,43 +521,39 @@ class BlobReplicator:
                 0.1,
             )
         finally:
-            for task in early_copies.values():
-                task.cancel()
+            for pending_task in (*early_copies.values(), *early_pulls.values(), framing):
+                if pending_task is not None:
+                    pending_task.cancel()
         return blobs
 
     async def _request_pull(
         self,
         replica: NodeAddress,
-        blob: BlobRef,
-        local_copies: Sequence[asyncio.Task[Any]],
+        stream: BlobStream,
+        *,
+        blob: BlobRef | None = None,
         model: DerivedModel | None = None,
     ) -> bool:
-        """Make `replica` download what `local_copies` store. Return whether it is durable there.
-
-        The caller otherwise sends the bytes from memory, which needs neither this node's disk nor
-        its workers.
-        """
-        if local_copies:
-            await asyncio.wait(local_copies, timeout=self._get_hedge_seconds(blob, 1))
-        if not local_copies or not all(map(_has_succeeded, local_copies)):
-            return False
+        """Make `replica` download `stream`. Return whether it is durable there."""
         peers, last_chunk = self._peers, b""
         stream_count = peers.distances.get_pull_stream_count(replica.name)
-        pull = Pull(peers.config.name, stream_count, blob, model)
         try:
-            with self.progress.track_transfer(replica.name) as transfer:
+            with (
+                self.offers.offer_stream(stream) as offer_id,
+                self.progress.track_transfer(replica.name, stream) as transfer,
+            ):
                 async with self.client.open_response(
                     peers.get_worker_endpoint(replica),
                     "POST",
                     PULL_PATH,
-                    body=encode(pull),
+                    body=encode(Pull(peers.config.name, stream_count, offer_id, blob, model)),
                     timeout_seconds=_STALL_SECONDS,
                 ) as response:
                     async for chunk in response.content.iter_any():
                         last_chunk, transfer.has_progress = chunk, True
         except _TRANSFER_ERRORS as error:
             logger.info(
-                "%s cannot pull a blob of attempt %d: %s", replica.name, blob.attempt, error
+                "%s cannot pull a blob of attempt %d: %s", replica.name, stream.attempt, error
             )
         return last_chunk.endswith(STORED_MARKER)
 
@@ -564,14 +566,11 @@ class BlobReplicator:
             raise UnavailableError(f"source_name={pull.source_name!r} is not a linked node")
 
         # A version's delta follows the last checkpoint within seconds, and saves the handshakes.
-        endpoint = self._peers.get_worker_endpoint(source)
-        self._peers.client.retain_connections(endpoint, pull.stream_count)
-
-        async def download_blob(blob: BlobRef) -> None:
-            await self._fetch_ranges(source, blob, pull.stream_count, report_progress)
-
+        client, endpoint = self._peers.client, self._peers.get_core_endpoint(source)
+        client.retain_connections(endpoint, pull.stream_count)
+        receiver = PullReceiver(self.local, client, endpoint, pull, report_progress, _STALL_SECONDS)
         async with announce_pull(self.federation_blobs.local):
-            await store_pulled_blobs(self.local, pull, download_blob)
+            await receiver.store_blobs()
 
     async def _store_stream(
         self, replica: NodeAddress, stream: BlobStream, blob: BlobRef | None
@@ -579,7 +578,7 @@ class BlobReplicator:
         """`blob` is None while the digest of `stream` is unknown."""
         if replica.name == self._peers.config.name:
             digest = blob.digest if blob else None
-            return await self._write_batches(stream.attempt, digest, stream.iterate_batches())
+            return await write_batches(self.local, stream.attempt, digest, stream.iterate_batches())
         if blob is not None:
             await self._send_blob(replica, blob, stream.iterate_chunks())
             return blob
@@ -588,19 +587,17 @@ class BlobReplicator:
         return decode(body, BlobRef)
 
     async def _store(self, replica: NodeAddress, blob: BlobRef, data: BytesLike) -> None:
-        def start_local_copy() -> asyncio.Task[None]:
-            return self._start_once(
+        if replica.name == self._peers.config.name:
+            local_copy = self._start_once(
                 blob, lambda: asyncio.to_thread(self.local.write_known_blob, blob, data)
             )
-
-        if replica.name == self._peers.config.name:
-            await asyncio.shield(start_local_copy())
-        elif not (
-            blob.size > RANGE_BYTES
-            and self._peers.distances.is_distant(replica.name)
-            and await self._request_pull(replica, blob, [start_local_copy()])
-        ):
-            await self._send_blob(replica, blob, data)
+            return await asyncio.shield(local_copy)
+        if blob.size > RANGE_BYTES and self._peers.distances.is_distant(replica.name):
+            stream = BlobStream(blob.attempt, data)
+            stream.mark_complete()
+            if await self._request_pull(replica, stream, blob=blob):
+                return
+        await self._send_blob(replica, blob, data)
 
     async def _send_blob(self, replica: NodeAddress, blob: BlobRef, body: Body) -> None:
         path = get_blob_path(blob.attempt, blob.digest)
@@ -701,10 +698,6 @@ async def _gather_or_cancel(operations: Iterable[Coroutine[Any, Any, ContentT]])
     finally:
         for task in tasks:
             task.cancel()
-
-
-def _has_succeeded(task: asyncio.Task[Any]) -> bool:
-    return task.done() and not task.cancelled() and task.exception() is None
 
 
 def _consume_exception(task: asyncio.Task[Any]) -> None:

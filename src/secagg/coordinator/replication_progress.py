@@ -4,12 +4,15 @@ import contextlib
 from collections.abc import AsyncIterable, AsyncIterator, Iterator
 from dataclasses import dataclass
 
+from secagg.coordinator.blob_stream import BlobStream
 from secagg.protocol.wire import BytesLike
 
 
 @dataclass(eq=False)
 class BlobTransfer:
     replica_name: str
+    source: BlobStream | None = None
+    """Of a pull, which may wait for it until it is complete."""
     has_progress: bool = False
     is_awaiting_source: bool = False
 
@@ -33,8 +36,10 @@ class ReplicationProgress:
         return bool(self._transfers)
 
     @contextlib.contextmanager
-    def track_transfer(self, replica_name: str) -> Iterator[BlobTransfer]:
-        self._transfers.append(transfer := BlobTransfer(replica_name))
+    def track_transfer(
+        self, replica_name: str, source: BlobStream | None = None
+    ) -> Iterator[BlobTransfer]:
+        self._transfers.append(transfer := BlobTransfer(replica_name, source))
         names = self._failed_names
         try:
             yield transfer
@@ -47,6 +52,7 @@ class ReplicationProgress:
         """Return the replicas that have had transfers, but no progress, since the previous call."""
         for transfer in self._transfers:
             has_progress = transfer.has_progress or transfer.is_awaiting_source
+            has_progress |= transfer.source is not None and not transfer.source.is_complete
             names = self._succeeded_names if has_progress else self._failed_names
             names.add(transfer.replica_name)
             transfer.has_progress = False

@@ -143,7 +143,7 @@ class BlobWriter:
 
     def __init__(self, directory: Path, attempt: int, expected_digest: bytes | None) -> None:
         self._directory, self._attempt = directory / str(attempt), attempt
-        self._expected_digest = expected_digest
+        self.expected_digest = expected_digest
         descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, ".", self._directory)
         self._temporary_path = Path(name)
         self._file = open(descriptor, "wb")  # noqa: SIM115 - see `close`
@@ -177,8 +177,8 @@ class BlobWriter:
     def commit_content(self) -> BlobRef:
         """The file's name is durable only after its two parent directories are fsynced."""
         blob = BlobRef(self._attempt, self._hasher.digest(), self._file.tell())
-        if self._expected_digest is not None and self._expected_digest != blob.digest:
-            raise ProtocolError(f"received bytes do not match blob {self._expected_digest.hex()}")
+        if self.expected_digest is not None and self.expected_digest != blob.digest:
+            raise ProtocolError(f"received bytes do not match blob {self.expected_digest.hex()}")
         os.fsync(self._file.fileno())
         os.replace(self._temporary_path, self._directory / blob.digest.hex())
         return blob

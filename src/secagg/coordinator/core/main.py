@@ -37,6 +37,7 @@ async def run_core(services: ProcessServices, store: Store | None, worker_count:
     routes = ingest.list_routes()
     metrics = CoreMetrics(services.default_job)
     routes.append(web.get("/v1/metrics", metrics.send_metrics))
+    routes.append(services.blobs.offers.create_route())
     if store is None:
         loops: list[Coroutine[Any, Any, Any]] = [
             services.run_for_each_job("prefetch", prefetch_share_tables)

@@ -122,21 +122,48 @@ def apply_delta(base: Model, encoded_delta: BytesLike, *, overwrite_base: bool =
     ranges = split_range(base.parameter_count, BLOCK_VALUES)
     result = Model(base.data) if overwrite_base else base.allocate_successor()
     for (start, stop), block in zip(ranges, delta.blocks, strict=True):
-        codes = decompress_planes(block.codes, stop - start, _get_code_size(base, start, stop))
-        selectors = decompress_planes(block.selectors, stop - start, 1)
-        for segment in base.iterate_segments(start, stop):
-            tensor, part = base.tensors[segment.tensor_index], segment.get_slice(start)
-            values = result.get_segment(segment)
-            if not overwrite_base:
-                view_bits(values)[:] = view_bits(base.get_segment(segment))
-            _apply_codes(
-                tensor,
-                delta.grids[segment.tensor_index],
-                values,
-                codes[part].astype(f"<u{tensor.dtype.itemsize}", copy=False),
-                selectors[part],
-            )
+        if not overwrite_base:
+            for segment in base.iterate_segments(start, stop):
+                view_bits(result.get_segment(segment))[:] = view_bits(base.get_segment(segment))
+        _apply_block(result, delta.grids, block, start, stop)
     return result
+
+
+class DeltaApplier:
+    """Overwrites a writable model with the target of a delta whose blocks arrive one by one."""
+
+    def __init__(self, base: Model, delta_header: BytesLike) -> None:
+        """`delta_header` is a result of `encode_delta_header`."""
+        self._model, self._ranges = base, iter(base.block_ranges)
+        empty_blocks = msgspec.msgpack.encode(DeltaBlock((), ())) * len(base.block_ranges)
+        if (delta := parse_delta(base, bytes(delta_header) + empty_blocks)) is None:
+            raise ProtocolError("a delta of format version 1 has no blocks")
+        self._grids = delta.grids
+
+    def apply_block(self, encoded_block: BytesLike) -> memoryview:
+        """Return the next bytes of the target. `encoded_block` is a result of `encode_block`."""
+        if (block_range := next(self._ranges, None)) is None:
+            raise ProtocolError(f"delta has over {len(self._model.block_ranges)} blocks")
+        try:
+            block = msgspec.msgpack.decode(encoded_block, type=DeltaBlock)
+        except msgspec.DecodeError as error:
+            raise ProtocolError(f"invalid block of a delta: {error}") from None
+        _apply_block(self._model, self._grids, block, *block_range)
+        return self._model.get_bytes(*block_range)
+
+
+def _apply_block(model: Model, grids: GridSteps, block: DeltaBlock, start: int, stop: int) -> None:
+    codes = decompress_planes(block.codes, stop - start, _get_code_size(model, start, stop))
+    selectors = decompress_planes(block.selectors, stop - start, 1)
+    for segment in model.iterate_segments(start, stop):
+        tensor, part = model.tensors[segment.tensor_index], segment.get_slice(start)
+        _apply_codes(
+            tensor,
+            grids[segment.tensor_index],
+            model.get_segment(segment),
+            codes[part].astype(f"<u{tensor.dtype.itemsize}", copy=False),
+            selectors[part],
+        )
 
 
 def _get_code_size(model: Model, start: int, stop: int) -> int:
