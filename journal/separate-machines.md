@@ -301,3 +301,26 @@ On these machines, three replicas **do not reliably carry four jobs every 600 s*
 - **The disk.** With 24 GB free, mirrors were refused in every period, so a site that changes nodes repeats its upload. A loss late in the slowest uploads was not run.
 - **Placement.** A slow replica keeps its third of the sites, and sets the pace.
 - **CPU** was 1,330 to 1,730 core-seconds in the first run's later periods, against the target of 800, but was not the limit. Nor was memory.
+
+## The harness for runs with a degraded replica
+
+A run at 77a4df36 passed `report.py` although a live site was cut off, because the checker did not yet compare the sample with the survivors. It does now, and excuses a site whose own transfers outlast the window.
+That excuse allows twice a link's nominal time unless a fault is recorded, and a throttle from outside leaves no record. A 2 Mbps site that a throttled replica delayed could therefore pass.
+
+| Option | Result |
+| --- | --- |
+| Pass each throttle's times to `report.py` | Not built: a forgotten one makes the run pass. |
+| Give the checker no link rates | It also fails for a site whose link is really too slow, and for a deferral in the first round. |
+| **Record only a transfer's first measurement** | The checker projects the transfer at the link's nominal rate, which the kernel keeps constant. |
+
+Rehearsed in network namespaces on one loaded machine, with 48 sites, 400,000 parameters and no added delay:
+
+| Run | Result |
+| --- | --- |
+| One job; a follower at 3 Mbps, then the leader cut off and reconnected; stopped in attempt 9 | Passed with 8 versions |
+| Four jobs; the leader cut off for good; stopped when two jobs had published version 3 | Passed with 2 periods |
+| Four jobs to their last version | Passed |
+| Four live sites' uplinks lowered to 150 kbps | **Failed:** `P6: version 2 omits the live sites=[10]` |
+
+A stopped run is checked up to the first SIGTERM, because the attempts after it lack their sites. A blob that only a lagging replica lacks is no loss.
+The first rehearsal waited 90 s for nodes that had exited at once, so `machine.py` now reports such an exit. Cutting times to milliseconds made a site machine's compressed history 35% smaller.

@@ -1,16 +1,17 @@
-"""Runs one machine's part of a scenario, and exits after the last version.
+"""Runs one machine's part of a scenario, and exits after the last version or after SIGTERM.
 
 The machines communicate only through the federation. Each writes its history and its resource
-usage to the output directory, and report.py merges those. Their clocks must agree. To lose a
-region, cut its replica off in the network, and pass the time to report.py.
+usage to the output directory, and report.py merges those. Their clocks must agree. Inject faults
+from outside, by limiting a replica's link or disk or by cutting it off in the network.
 """
 
 import argparse
 import asyncio
 import contextlib
-import gzip
 import itertools
 import json
+import lzma
+import re
 import resource
 import shutil
 import signal
@@ -47,7 +48,7 @@ from secagg.simulation.workload.scenario import read_scenario
 from secagg.simulation.workload.synthetic_updates import SyntheticSource
 from secagg.storage.blobs import BlobStore
 
-SAMPLE_SECONDS = 0.5
+SAMPLE_SECONDS = 1.0
 ACTIVITY_SECONDS = 1.0
 POLL_SECONDS = 4.0
 """Each status costs the leader about 10 ms with 2,400 sites, so site machines read only heads."""
@@ -60,6 +61,10 @@ JOB_CREATION_TIMEOUT_SECONDS = 120.0
 CONNECTED_FRACTION = 0.99
 """Of the sites, before training starts. Links that reset keep a few of them reconnecting."""
 PROCESSES_PER_CORE = 2
+OUTCOME_TIMEOUT_SECONDS = 30.0
+"""The run may be stopped during an election."""
+SUBMILLISECOND_DIGITS = re.compile(rb'("(?:time|seconds|body_seconds)":\d+\.\d{3})\d+')
+"""They would be a third of a compressed history."""
 
 
 class Machine:
@@ -72,11 +77,16 @@ class Machine:
         self.federation = FederationDirectory(self.directory / "federation")
         self.client = ClusterClient(self.federation.path, timeout_seconds=5.0)
         self.job_scenarios = {job.selected_job: job for job in self.scenario.list_job_scenarios()}
-        self.job_clients = {}
+        self.job_clients, self.leaders, self.stopped_at = {}, [], None
+        self.measured_transfers = set()
+
+    def request_stop(self):
+        self.stopped_at = self.stopped_at or time.time()
+        self.stop_requested.set()
 
     async def iterate_statuses(self):
-        """Yield the status of the default job until it has ended."""
-        while True:
+        """Yield the status of the default job until it has ended, or until SIGTERM."""
+        while not self.stop_requested.is_set():
             with contextlib.suppress(UnavailableError):
                 status = await self.client.get_status()
                 yield status
@@ -146,6 +156,7 @@ class Machine:
                     BlobStore(cluster.nodes[name].blob_directory).write_blob(0, model)
             cluster.start_nodes(*self.options.nodes)
             tasks = [asyncio.create_task(self.sample_usage(cluster.measure_usage))]
+            tasks.append(asyncio.create_task(self.report_node_exit(cluster)))
             for name in self.options.nodes:
                 activity = self.sample_activity(lambda n=name: [cluster.get_process_id(n)], name)
                 tasks.append(asyncio.create_task(activity))
@@ -168,6 +179,13 @@ class Machine:
             sizes = cluster.measure_stored_bytes(job)
             self.history.append_event(events.StorageMeasured(sizes, job=job))
 
+    async def report_node_exit(self, cluster):
+        while not (names := cluster.list_exited_nodes()):
+            await asyncio.sleep(SAMPLE_SECONDS)
+        message = f"nodes={names} exited although no fault stopped them"
+        print(message, cluster.read_logs(), sep="\n")
+        self.history.append_event(events.RunFailed(message))
+
     async def kill_during_upload(self, cluster):
         """Kill this node if it is the target once that fraction of the sample is committed."""
         [name], options = self.options.nodes, self.options
@@ -179,6 +197,8 @@ class Machine:
             if is_due and attempt.attempt == options.kill_in_attempt:
                 break
             leader_name = status.leader  # A later status may already name its successor.
+        else:
+            return
         if options.kill_only_leader and leader_name != name:
             return
         cluster.kill_nodes(name)
@@ -225,12 +245,14 @@ class Machine:
             print(time.strftime("%T"), f"nodes={node_count} sites={status.connected_site_count}")
             if node_count >= self.options.control and status.connected_site_count >= site_count:
                 return
+        raise SecaggError(f"the run was stopped before {site_count:.0f} sites had connected")
 
     async def print_progress(self):
         for job in itertools.cycle(self.job_clients):
             await asyncio.sleep(PROGRESS_SECONDS)
             with contextlib.suppress(SecaggError):
                 status = await self.job_clients[job].get_status()
+                self.leaders.append((status.time, status.leader))
                 attempt = status.attempt
                 print(
                     time.strftime("%T"),
@@ -245,6 +267,7 @@ class Machine:
         """A replica that is cut off from the leader records nothing, and so audits nothing."""
         with contextlib.suppress(UnavailableError):
             for job, client in self.job_clients.items():
+                client.timeout_seconds = OUTCOME_TIMEOUT_SECONDS
                 await client.get_status()
                 records, chain = await client.list_attempts(), await client.list_manifests()
                 for record in records:
@@ -304,12 +327,14 @@ class Machine:
             )
 
         sampler = asyncio.create_task(self.sample_usage(measure_usage))
+        activity_sampler = asyncio.create_task(self.sample_activity(lambda: process_ids, None))
         readers = asyncio.gather(*map(self.record_events, channels))
         async for job, manifest in self.iterate_heads():
             for channel in channels if manifest.evidence else ():
                 channel.send_message(EndAttempt(manifest.evidence.attempt, job))
         await asyncio.sleep(SITE_EXIT_DELAY_SECONDS)
         sampler.cancel()
+        activity_sampler.cancel()
         for channel in channels:
             channel.send_message(StopSites())
         await readers
@@ -317,7 +342,8 @@ class Machine:
     async def start_site_process(self, limits_by_site):
         own_end, child_end = socket.socketpair()
         with child_end:
-            arguments = (str(child_end.fileno()), json.dumps(limits_by_site))
+            rewind_path = self.directory / "rewinds.log"
+            arguments = (str(child_end.fileno()), json.dumps(limits_by_site), rewind_path)
             process = self.groups.start_process(
                 [sys.executable, Path(__file__).with_name("site_process.py"), *arguments],
                 self.directory / "sites.log",
@@ -327,13 +353,23 @@ class Machine:
         return await Channel.open_socket(own_end), process.pid
 
     async def record_events(self, channel):
+        """Keep only the first measurement of each transfer.
+
+        A shaped link has a constant rate, so the checker must project a transfer at that rate.
+        Otherwise a transfer that a throttled replica delayed would excuse the site's omission.
+        """
         async for message in channel.iterate_messages():
+            if isinstance(message, events.TransferMeasured):
+                key = (message.job, message.attempt, message.site, message.direction)
+                if key in self.measured_transfers:
+                    continue
+                self.measured_transfers.add(key)
             if isinstance(message, events.Event):
                 self.history.append_event(message)
 
     async def run_role(self):
         """SIGTERM ends the run early, with the audit of the versions that exist."""
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self.stop_requested.set)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self.request_stop)
         try:
             async with self.client, asyncio.timeout(self.options.timeout):
                 self.job_clients = {job: self.client.select_job(job) for job in self.job_scenarios}
@@ -353,15 +389,21 @@ class Machine:
             "link": self.options.link,
             "core_count": get_core_count(),
             "kernel": get_backend_name(),
-            "samples": self.samples,
+            "stopped_at": self.stopped_at,
+            "leaders": self.leaders,
+            "columns": {
+                name: [round(sample[name], 2) for sample in self.samples]
+                for name in (self.samples[0] if self.samples else ())
+            },
         }
         log_paths = (*self.directory.glob("*.log"), *self.federation.path.glob("*.log"))
+        history = msgspec.json.Encoder().encode_lines(self.history.events)
         files = {path.name: path.read_bytes() for path in log_paths} | {
-            "history.jsonl": msgspec.json.Encoder().encode_lines(self.history.events),
+            "history.jsonl": SUBMILLISECOND_DIGITS.sub(rb"\1", history),
             "usage.json": json.dumps(usage).encode(),
         }
         for name, data in files.items():
-            (output_directory / f"{name}.gz").write_bytes(gzip.compress(data, compresslevel=6))
+            (output_directory / f"{name}.xz").write_bytes(lzma.compress(data))
 
 
 def describe_interval(first, last):

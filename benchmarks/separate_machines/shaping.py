@@ -18,10 +18,19 @@ def get_segment_bytes(link):
     return int(min(max(min(link.up_mbps, link.down_mbps) * 1e6 / 8 / 100, 1448), 32_000))
 
 
+def remove_shaping(device):
+    """Remove the limits of an earlier run on this machine, if it has any."""
+    if subprocess.run(["ip", "link", "show", _INGRESS_DEVICE], capture_output=True).returncode == 0:
+        for parent in ("ingress", "root"):
+            subprocess.run(["tc", "qdisc", "del", "dev", device, parent], check=False)
+        subprocess.run(["ip", "link", "del", _INGRESS_DEVICE], check=True)
+
+
 def shape_links(device, links):
     """Site i of this machine has `links[i]`. Traffic of other ports is not limited."""
     if len(links) > _MAX_SITE_COUNT:
         raise ValueError(f"{len(links)} sites on one machine, expected at most {_MAX_SITE_COUNT}")
+    remove_shaping(device)
     subprocess.run(["ip", "link", "add", _INGRESS_DEVICE, "up", "type", "ifb"], check=True)
     commands = [
         f"qdisc add dev {device} ingress",

@@ -1,7 +1,8 @@
 """The simulator's site host process, with limits on each site's TCP segment size and local ports.
 
-Arguments: the channel's descriptor, and a JSON object that maps each site's index to its segment
-size, its first port and the mean seconds between resets of its link. 0 or null disables each.
+Arguments: the channel's descriptor; a JSON object that maps each site's index to its segment size,
+its first port and the mean seconds between resets of its link, where 0 or null disables each; and
+the file that gets a line `[job, attempt, byte_count]` whenever an upload returns to a lower offset.
 """
 
 import asyncio
@@ -16,8 +17,8 @@ import sys
 
 from shaping import PORTS_PER_SITE
 
-from secagg.simulation.sites import site_host
-from secagg.simulation.sites.site_probe import AgentState
+from secagg.simulation.sites import job_host, site_host
+from secagg.simulation.sites.site_probe import AgentState, SiteProbe
 from secagg.simulation.sites.site_sockets import SiteSockets
 
 LIMITS_BY_SITE = {int(site): limits for site, limits in json.loads(sys.argv[2]).items()}
@@ -64,6 +65,18 @@ class LimitedAgentState(AgentState):
         self.sockets = LimitedSockets(*LIMITS_BY_SITE[site])
 
 
+class RewindRecordingProbe(SiteProbe):
+    """The counts include the bytes that were still in the buffer of a closed socket."""
+
+    async def before_upload_chunk(self, run, offset, size):
+        if self._is_current(run) and offset < self._upload_offset:
+            fields = [self._host.job, self._plan.attempt, self._upload_offset - offset]
+            with open(sys.argv[3], "a") as file:
+                print(json.dumps(fields), file=file)
+        await super().before_upload_chunk(run, offset, size)
+
+
 if __name__ == "__main__":
+    job_host.SiteProbe = RewindRecordingProbe
     site_host.AgentState = LimitedAgentState
     runpy.run_module("secagg.simulation.worker", run_name="__main__")
