@@ -45,7 +45,7 @@ _MODEL_CONSTANTS = (
 _NODE_CONSTANTS = ("_MIN_BUSY_DISK_RATE", "_MIN_RATE", "_MIN_UNCOMMITTED_BYTES", "_UNTRAINED_RATE")
 _REQUEST_LINE = re.compile(rb"[A-Z]+ /v1/(?:jobs/[^/ ]+/)?([a-z-]+)")
 _BULK_PATHS = {b"catch-ups", b"mirrors", b"probe", b"uploads", b"versions"}
-_BLOB_PATHS = {b"blobs", b"masks"}
+_BLOB_PATHS = {b"blobs", b"masks", b"offers"}
 
 
 def _scale_constants(patch, node_factor):
