@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -43,6 +44,7 @@ class Node(Probes):
             states={"job": SimpleNamespace(attempt=None)},
             workload=WORKLOAD,
             epoch=1,
+            degradation=None,
             changed=Notifier(),
             health=HealthReporter(),
             clock=SimpleNamespace(get_time=get_monotonic_time),
@@ -50,6 +52,7 @@ class Node(Probes):
         monkeypatch.setattr(probe_schedule, "get_idle_seconds", lambda _, now: self.opens_at - now)
         replicas = [type("Address", (), {"name": name}) for name in "abc"]
         services = SimpleNamespace(
+            directory=SimpleNamespace(data_directory=Path()),
             links=self.links,
             health=self.links.health,
             config=SimpleNamespace(name="a", replicas=replicas, is_replica=True),
@@ -62,7 +65,7 @@ class Node(Probes):
 
     _check_replication = _probe_cpu
 
-    async def _write_disk(self):
+    async def _write_disk(self, size):
         self.disk_probe_times.append(get_monotonic_time())
         await asyncio.sleep(1.5 * self.is_disk_slow)
         return True

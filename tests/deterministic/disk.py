@@ -8,12 +8,16 @@ import stat
 from pathlib import Path
 
 HEALTHY_FSYNC_SECONDS = 0.002
+_OPERATIONS_PER_FSYNC = 9
+_MAX_DIRTY_SECONDS = 30.0
 
 
 class Disk:
     def __init__(self, scheduler, directory):
         self._scheduler, self.directory = scheduler, directory
         self.fsync_seconds, self.stalled_until, self.full_until = HEALTHY_FSYNC_SECONDS, 0.0, 0.0
+        self._bytes_per_second = self._operations_per_second = None
+        self._queued_bytes, self._free_at = 0, 0.0
         self.destroyed_names = set()
         """Durable files that an injected fault has deleted or corrupted."""
         self.loops_by_locked_descriptor = {}
@@ -27,6 +31,29 @@ class Disk:
         for path in (self.directory, *self.directory.rglob("*")):
             self._record_sync(path)
 
+    def set_limits(self, bytes_per_second, operations_per_second=100):
+        """A throttled disk serves its writes in order. `bytes_per_second=None` ends the limits."""
+        self._bytes_per_second = bytes_per_second
+        self._operations_per_second = operations_per_second
+        self._free_at = self._scheduler.now
+
+    def count_device_bytes(self):
+        """Only a throttled disk has a counter."""
+        if self._bytes_per_second is None:
+            return None
+        pending_seconds = max(0.0, self._free_at - self._scheduler.now)
+        return self._queued_bytes - pending_seconds * self._bytes_per_second
+
+    def _enqueue_bytes(self, size):
+        self._queued_bytes += size
+        self._free_at = max(self._free_at, self._scheduler.now) + size / self._bytes_per_second
+
+    def charge_buffered_write(self, loop, size):
+        """Write-back starts at once. The writer blocks only while too many bytes are dirty."""
+        if self._bytes_per_second is not None:
+            self._enqueue_bytes(size)
+            loop.block_thread(0.0, not_before=self._free_at - _MAX_DIRTY_SECONDS)
+
     def charge_write(self, loop, seconds=0.0):
         if self.full_until > self._scheduler.now:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
@@ -34,7 +61,14 @@ class Disk:
 
     def sync_descriptor(self, loop, descriptor):
         self.charge_write(loop, self.fsync_seconds)
+        if self._bytes_per_second is not None:
+            self._enqueue_bytes(self.get_write_size(descriptor))
+            loop.block_thread(_OPERATIONS_PER_FSYNC / self._operations_per_second, self._free_at)
         self._record_sync(descriptor)
+
+    def get_write_size(self, descriptor):
+        """Each synced file is written whole."""
+        return os.fstat(descriptor).st_size
 
     def _record_sync(self, path_or_descriptor):
         status = os.stat(path_or_descriptor)

@@ -123,7 +123,8 @@ def _replace_disk(patch):
 
     def write_file(loop, original, *arguments):
         loop.machine.disk.charge_write(loop)
-        return original(*arguments)
+        loop.machine.disk.charge_buffered_write(loop, size := original(*arguments))
+        return size
 
     def lock_file(loop, original, file, operation):
         original(file, operation | fcntl.LOCK_NB)  # Waiting would stop every process.
@@ -149,6 +150,12 @@ def _replace_disk(patch):
     for name in ("stat", "fstat"):
         intercept_call(patch, os, name, get_status)
     intercept_call(patch, disk_evidence, "read_birth_time_ns", lambda *_: None)
+    intercept_call(
+        patch,
+        health_reporter,
+        "read_device_bytes",
+        lambda loop, *_: loop.machine.disk.count_device_bytes(),
+    )
     intercept_call(patch, fcntl, "flock", lock_file)
     intercept_call(patch, shutil, "disk_usage", get_usage)
 

@@ -100,6 +100,11 @@ class JudgeRun:
             "an fsync takes 2.0 s",
             id="slow_disk",
         ),
+        pytest.param(
+            {"disk_seconds": {"a": 3.0}, "disk_rate": {"a": 8e6}, "total": {"a": 950}},
+            "an fsync takes 3.0 s",
+            id="throttled_disk_behind_a_busy_link",
+        ),
         pytest.param(create_cpu_fault(0.3, 0.3, 1.0), "its CPU needs 300 ms", id="slow_clock"),
         pytest.param(create_cpu_fault(0.1, 0.001, 0.01), "its CPU needs 100 ms", id="starved_cpu"),
         pytest.param({"store_seconds": {"a": 2.0}}, "etcd member", id="hung_etcd"),
@@ -120,6 +125,10 @@ def test_only_the_faulty_node_is_slow(names, faults, expected_cause):
         pytest.param(throttle(a=100), id="slower_but_sufficient"),
         pytest.param(throttle(a=5) | {"total": {"a": 950}}, id="saturated_by_its_sites"),
         pytest.param({"disk_seconds": {"a": 3.0}, "total": {"a": 950}}, id="busy_disk"),
+        pytest.param(
+            {"disk_seconds": {"a": 3.0}, "disk_rate": {"a": 100e6}, "total": {"a": 950}},
+            id="busy_block_device",
+        ),
         pytest.param(throttle(a=0) | {"total": {"a": 800}}, id="saturation_fails_its_probes"),
         pytest.param(
             throttle(a=0) | {"total": {"a": 100, "b": 150, "c": 150}}, id="as_busy_as_its_peers"

@@ -10,6 +10,7 @@ from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.path_latencies import PathLatencies
 from secagg.protocol.health import HealthReport
 from secagg.restarts import LoopErrors
+from secagg.storage.files import read_device_bytes
 from secagg.transport.traffic import client_traffic, server_traffic
 
 
@@ -23,6 +24,7 @@ class HealthReporter:
         """The nodes that this replica's judge suspects, or counts as lost."""
         self._loop_errors: dict[tuple[str, str], LoopErrors] = {}
         self._is_idle = False
+        self._disk_device: int | None = None
         self._failed_at = self._sampled_at = get_monotonic_time()
         self._totals = self._read_totals()
         self._body_bytes = server_traffic.count_body_bytes()
@@ -34,6 +36,11 @@ class HealthReporter:
 
     def get_loop_errors(self, job: str, loop_name: str) -> LoopErrors:
         return self._loop_errors.setdefault((job, loop_name), LoopErrors(loop_name))
+
+    def set_disk_device(self, device: int) -> None:
+        """Report `disk_rate` too, if `device` is a block device."""
+        self._disk_device = device
+        self._totals = self._read_totals() | self._totals
 
     def set_measurements(self, **values: Any) -> None:
         self.report = replace(self.report, **values)
@@ -49,11 +56,13 @@ class HealthReporter:
     def _read_totals(self) -> dict[str, float]:
         """Return the completed work, by the field of `HealthReport` that holds its rate."""
         received_bytes = server_traffic.received_bytes + client_traffic.received_bytes
-        return {
+        totals = {
             "received_rate": received_bytes - self.received_probe_bytes,
             "sent_rate": server_traffic.sent_bytes,
             "cpu_load": time.process_time(),
         }
+        disk_bytes = None if self._disk_device is None else read_device_bytes(self._disk_device)
+        return totals if disk_bytes is None else totals | {"disk_rate": disk_bytes}
 
     def refresh_report(self, interval_seconds: float) -> HealthReport:
         now = get_monotonic_time()
@@ -70,7 +79,10 @@ class HealthReporter:
             previous_bodies, self._body_bytes = self._body_bytes, server_traffic.count_body_bytes()
             new_bytes = self._body_bytes - previous_bodies
             self.set_measurements(
-                **{key: max(0, self._totals[key] - previous[key]) / seconds for key in previous},
+                **{
+                    key: max(0, total - previous.get(key, total)) / seconds
+                    for key, total in self._totals.items()
+                },
                 body_rates={name: count / seconds for name, count in new_bytes.items()},
             )
         return self.report

@@ -63,6 +63,8 @@ class LeaderUpdate(Document, frozen=True, kw_only=True, omit_defaults=True):
     nodes: tuple[NodeAddress, ...] | None = None
     """From the leader: the nodes that have linked both a core and a worker."""
     verdicts: Degradations | None = None
+    slow_names: frozenset[str] = frozenset()
+    """The replicas that store the sender's blobs much more slowly than another replica does."""
     certificates: dict[str, bytes] | None = None
     """By node name, in DER. Sites need them to accept the nodes' hosts."""
 

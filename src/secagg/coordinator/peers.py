@@ -28,6 +28,22 @@ class Peers:
         """The other replicas to which this process's link has failed. A new leader still lists
         such a replica until its own timeout."""
         self._caught_up_at: dict[str, float] = {}
+        self._slow_names_by_replica: dict[str, frozenset[str]] = {}
+
+    def set_slow_names(self, replica_name: str, names: frozenset[str]) -> bool:
+        """Record a replica's `LeaderUpdate.slow_names`. Return whether they have changed."""
+        previous_names = self._slow_names_by_replica.get(replica_name, frozenset())
+        self._slow_names_by_replica[replica_name] = names
+        return names != previous_names
+
+    def count_slow_votes(self, name: str | None) -> int:
+        return sum(name in names for names in self._slow_names_by_replica.values())
+
+    def is_unfit_leader(self, name: str | None) -> bool:
+        """Whether this replica should replace that leader. A slow one replaces no slow one."""
+        is_slow = self.count_slow_votes(name) >= self.majority_size
+        has_no_vote = not self.count_slow_votes(self.config.name)
+        return name in self.degradations or (is_slow and has_no_vote)
 
     def mark_reachable(self, name: str) -> None:
         if name in self.unreachable_names:
@@ -62,9 +78,11 @@ class Peers:
     def list_replicas(self) -> list[NodeAddress]:
         """In this order: this node, the leader, connected, other, degraded, unreachable ones.
 
-        Within each group, the nearest comes first, and one that has just returned comes last.
+        Within each group, the nearest comes first, and one that has just returned comes last. A
+        slow replica follows the connected ones, even if it leads.
         """
         connected_names = {node.name for node in self.connected_nodes}
+        own_slow_names = self._slow_names_by_replica.get(self.config.name, ())
         replicas = self.config.replicas
         # Each node starts after itself, so that the nodes prefer different peers.
         ordered = sorted(replicas, key=lambda node: (node.name <= self.config.name, node.name))
@@ -74,15 +92,18 @@ class Peers:
                 node.name in self.unreachable_names,
                 node.name in self.degradations,
                 node.name != self.config.name,
-                node.name != self.leader_name,
+                node.name != self.leader_name or node.name in own_slow_names,
                 node.name not in connected_names,
+                self.count_slow_votes(node.name),
                 self._is_catching_up(node.name),
                 self.distances.get_round_trip_seconds(node.name),
             ),
         )
 
     def list_other_nodes(self) -> list[NodeAddress]:
-        """Return the connected nodes in cyclic name order, starting after this one."""
+        """Return the connected nodes in cyclic name order, starting after this one; slow last."""
         name = self.config.name
         others = [node for node in self.connected_nodes if node.name != name]
-        return sorted(others, key=lambda node: (node.name < name, node.name))
+        return sorted(
+            others, key=lambda node: (self.count_slow_votes(node.name), node.name < name, node.name)
+        )

@@ -22,7 +22,7 @@ from secagg.concurrency import (
 from secagg.configuration import NodeAddress
 from secagg.coordinator.health_reporter import HealthReporter
 from secagg.coordinator.http import parse_integer, send_bytes
-from secagg.coordinator.probe_schedule import ProbeSchedule
+from secagg.coordinator.probe_schedule import Probe, ProbeSchedule
 from secagg.coordinator.services import NodeServices
 from secagg.errors import SecaggError
 from secagg.protocol.health import CPU_STEP_SECONDS, MAX_PROBE_BYTES, PROBE_SECONDS
@@ -42,6 +42,9 @@ _IDLE_FULL_PROBE_VALID_SECONDS = 86_400.0
 _SLOW_PATH_BACKOFF_FRACTION = 0.1
 _DISTANCE_ROUND_TRIP_COUNT = 12
 """Of a download on new connections: three for the request, five for slow start, and four losses."""
+_MAX_DISK_PROBE_BYTES = 32 * 2**20
+_DISK_PROBE_BYTES_PER_SECOND = 4e6
+"""Sets the pause after a large disk probe, which competes with the ledger's writes."""
 _ABSENT_KEY = "secagg/probe"
 
 
@@ -124,14 +127,13 @@ class Probes:
         self._paths: dict[NodeAddress, PathProbe] = {}
         self._degraded_since: dict[str, float] = {}
         self._replication_stall_seconds = 0.0
+        self._disk_slow_at = -math.inf
         self._schedule = ProbeSchedule(services.links, services.peers)
 
     async def run(self) -> NoReturn:
-        probes = [
-            self._probe_cpu,
-            self._check_replication,
-            lambda: self._time_probe("disk_seconds", self._write_disk()),
-        ]
+        with contextlib.suppress(OSError):  # The disk's probe reports it.
+            self._health.set_disk_device(self._services.directory.data_directory.stat().st_dev)
+        probes: list[Probe] = [self._probe_cpu, self._check_replication, self._probe_disk]
         if (store := self._store) is not None:
             probes.append(lambda: self._time_probe("store_seconds", self._read_store(store)))
         schedule, replica_count = self._schedule, len(self._services.config.replicas)
@@ -177,10 +179,28 @@ class Probes:
         self._health.set_measurements(**{field_name: seconds if has_succeeded else math.inf})
         return has_succeeded and seconds <= PROBE_SECONDS and not self._health.report.failure
 
-    async def _write_disk(self) -> bool:
+    async def _probe_disk(self) -> bool:
+        size = self._select_disk_probe_size()
+        has_passed = await self._time_probe("disk_seconds", self._write_disk(size))
+        if PROBE_SECONDS < self._health.report.disk_seconds < math.inf:
+            if size > 1:
+                await asyncio.sleep(size / _DISK_PROBE_BYTES_PER_SECOND)
+            self._disk_slow_at = get_monotonic_time()
+        return has_passed
+
+    def _select_disk_probe_size(self) -> int:
+        """A throttled disk is prompt without its sites, so it returns only at the round's rate."""
+        links = self._services.links
+        was_slow = get_monotonic_time() < self._disk_slow_at + links.workload.stall_seconds
+        if not (was_slow and links.degradation and links.states):
+            return 1
+        model_size = max(state.base_manifest.model.size for state in links.states.values())
+        return min(int(links.workload.disk_rate * PROBE_SECONDS), model_size, _MAX_DISK_PROBE_BYTES)
+
+    async def _write_disk(self, size: int = 1) -> bool:
         path = self._services.directory.data_directory / "fsync-probe"
         try:
-            await asyncio.to_thread(sync_probe_file, path)
+            await asyncio.to_thread(sync_probe_file, path, size)
             if not await asyncio.to_thread(self._probe_staging):
                 self._health.report_failure("its disk has no space for one model")
         except OSError as error:

@@ -333,6 +333,7 @@ class ReplicaLinks:
             self._links.remove(link)
             self._followed_epochs.pop(link.replica.name, None)
             self._set_verdicts(link.replica.name, {})
+            self._peers.set_slow_names(link.replica.name, frozenset())
             self._detach(link)
             await link.websocket.close()
 
@@ -356,6 +357,8 @@ class ReplicaLinks:
                 self.changed.notify()
         if update.verdicts is not None:
             self._set_verdicts(link.replica.name, update.verdicts)
+        if self._peers.set_slow_names(link.replica.name, update.slow_names):
+            self.changed.notify()
         if update.states and self._is_state_source(link, update):
             for encoded_state in update.states:
                 self._adopt_state(link, encoded_state)

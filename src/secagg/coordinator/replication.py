@@ -91,7 +91,9 @@ class BlobReplicator:
     def __init__(self, local: BlobStore, peers: Peers, *, should_hold_model: bool = True) -> None:
         """Without `should_hold_model`, or of an archived job, a view has only a model header."""
         self.local, self._peers = local, peers
-        self.progress = ReplicationProgress()
+        self.progress = ReplicationProgress(
+            lambda name: peers.distances.get_round_trip_seconds(name)
+        )
         self.offers = BlobOffers()
         """Only a core serves them, and only a core stores blobs on other nodes."""
         self.federation_blobs = self
@@ -540,7 +542,7 @@ class BlobReplicator:
         try:
             with (
                 self.offers.offer_stream(stream) as offer_id,
-                self.progress.track_transfer(replica.name, stream) as transfer,
+                self.progress.track_transfer(replica.name, stream, blob=blob) as transfer,
             ):
                 async with self.client.open_response(
                     peers.get_worker_endpoint(replica),
@@ -551,6 +553,8 @@ class BlobReplicator:
                 ) as response:
                     async for chunk in response.content.iter_any():
                         last_chunk, transfer.has_progress = chunk, True
+                if not last_chunk.endswith(STORED_MARKER):
+                    transfer.blob = None  # The duration of a failure is no reference.
         except _TRANSFER_ERRORS as error:
             logger.info(
                 "%s cannot pull a blob of attempt %d: %s", replica.name, stream.attempt, error
@@ -601,14 +605,20 @@ class BlobReplicator:
 
     async def _send_blob(self, replica: NodeAddress, blob: BlobRef, body: Body) -> None:
         path = get_blob_path(blob.attempt, blob.digest)
-        await self._send_body(replica, "PUT", path, {"Content-Length": str(blob.size)}, body)
+        await self._send_body(replica, "PUT", path, {"Content-Length": str(blob.size)}, body, blob)
 
     async def _send_body(
-        self, replica: NodeAddress, method: str, path: str, headers: dict[str, str], body: Body
+        self,
+        replica: NodeAddress,
+        method: str,
+        path: str,
+        headers: dict[str, str],
+        body: Body,
+        blob: BlobRef | None = None,
     ) -> bytes:
         if isinstance(body, BytesLike) and len(body) > CHUNK_BYTES:
             body = iterate_chunks(body)
-        with self.progress.track_transfer(replica.name) as transfer:
+        with self.progress.track_transfer(replica.name, blob=blob) as transfer:
             return await self.client.request(
                 self._peers.get_worker_endpoint(replica),
                 method,

@@ -6,9 +6,9 @@ so an overload of the whole cluster suspects nobody. A lasting suspicion is a ve
 judges all nodes, and a node is degraded once a majority of the replicas agrees.
 
 Completed work excuses a slow probe. A node that moves its share of the round's bytes is busy, and
-so is one whose own processes use the CPU that its probe waits for. While a majority of the replicas
-is saturated, a node that moves a comparable amount gets no verdict at all, because its sites would
-only add to the others' load.
+so is one whose own processes use the CPU that its probe waits for. A disk must move that share
+itself. While a majority of the replicas is saturated, a node that moves a comparable amount gets no
+verdict at all, because its sites would only add to the others' load.
 
 From the first slow probe on, the leader waits for the node's sites as in a failover. Peers skip a
 degraded node, or ask it last, for mirrors, unmasking, blobs and reads. A node that was only
@@ -61,6 +61,8 @@ class HealthReport(Document, frozen=True, kw_only=True, omit_defaults=True):
     worker_count: int = 0
     """That the supervisor started. Only a core reports it."""
     disk_seconds: float = 0.0
+    disk_rate: float = math.inf
+    """Of the block device that holds the data directory, or infinite if there is none."""
     store_seconds: float = 0.0
     step_seconds: float = 0.0
     """Elapsed, for each step of the CPU probe."""
@@ -120,6 +122,11 @@ class Workload:
     round_seconds: float
     stall_seconds: float
     """How long work may make no progress at all, under any load."""
+
+    @property
+    def disk_rate(self) -> float:
+        """A disk that is busy at this rate gets no verdict."""
+        return max(self.node_rate, _MIN_BUSY_DISK_RATE)
 
     @property
     def confirmation_seconds(self) -> float:
@@ -184,6 +191,8 @@ def _measure_tasks(
     inbound_rate = _get_majority_rate(core.probe_rates, replica_names)
     # Saturation in either direction can fail any probe, so total throughput decides.
     disk_limit = _divide(max(busy_rate, _MIN_BUSY_DISK_RATE), sample.total_rate)
+    # Received bytes may stay in memory, so only the device's throughput excuses a slow fsync.
+    fsync_limit = max(disk_limit, _divide(max(busy_rate, _MIN_BUSY_DISK_RATE), core.disk_rate))
     # The node's own work shows how much CPU time it gets, of which a step can use one core.
     core_count = min(1.0, sum(report.cpu_load for report in sample.reports))
 
@@ -211,7 +220,7 @@ def _measure_tasks(
     return [
         ("failure", _Task(math.inf if failure else 0.0, disk_limit, failure)),
         ("cpu", cpu_task),
-        ("disk", _Task(core.disk_seconds / PROBE_SECONDS, disk_limit, disk_description)),
+        ("disk", _Task(core.disk_seconds / PROBE_SECONDS, fsync_limit, disk_description)),
         # One resource for both directions: a node receives slowly while its peers send slowly.
         ("network", create_path_task("sends to", outbound_rate)),
         ("network", create_path_task("receives from", inbound_rate)),

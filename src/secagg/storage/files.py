@@ -15,6 +15,7 @@ from secagg.protocol.wire import BytesLike, compute_digest
 
 TEMPORARY_SUFFIX = ".tmp"
 _WRITEBACK_BYTES = 8 * 2**20
+_SECTOR_BYTES = 512
 _SYNC_FILE_RANGE_WRITE = 2
 _AT_FDCWD = -100
 _STATX_BTIME = 0x800
@@ -95,11 +96,24 @@ def sync_directory(path: Path) -> None:
         os.close(descriptor)
 
 
-def sync_probe_file(path: Path) -> None:
-    """The smallest durable write that also passes through the file system's journal."""
+def sync_probe_file(path: Path, size: int) -> None:
+    """A durable write of `size` bytes that also passes through the file system's journal."""
     with path.open("wb", buffering=0) as file:
-        file.write(b"\0")
+        file.write(bytes(size))
         os.fdatasync(file.fileno())
+
+
+def read_device_bytes(device: int) -> int | None:
+    """Return the bytes that the block device `st_dev` has read and written. Does not block.
+
+    Return None for a file system without one, such as NFS, ZFS or a container's overlay.
+    """
+    try:
+        path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        fields = path.read_text().split()
+        return _SECTOR_BYTES * (int(fields[2]) + int(fields[6]))
+    except (OSError, IndexError, ValueError):
+        return None
 
 
 def write_durably(path: Path, data: BytesLike, mode: int = 0o600) -> None:

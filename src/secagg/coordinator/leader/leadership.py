@@ -287,6 +287,8 @@ class Leadership:
                 hub.suspected_names = links.health.suspected_names = names
                 links.changed.notify()
             hub.set_verdicts(self._judge.verdicts)
+            progress = self._services.blobs.progress
+            hub.set_slow_names(progress.list_slow_names(links.workload.round_seconds))
             hub.tick()
 
     async def _log_degradations(self) -> NoReturn:
@@ -303,7 +305,7 @@ class Leadership:
 
     def _has_healthy_leader(self) -> bool:
         peers = self._services.peers
-        return self._links.has_leader and peers.leader_name not in peers.degradations
+        return self._links.has_leader and not peers.is_unfit_leader(peers.leader_name)
 
     async def _announce_followed_epoch(self) -> NoReturn:
         while True:
@@ -332,12 +334,12 @@ class Leadership:
         if not links.reaches_majority:
             return  # After a pause, the links that report a live leader must first reconnect.
         state = record.state
-        is_degraded = state.leader in self._services.peers.degradations
-        if not is_degraded and links.is_followed_by_majority(state.leader, state.epoch):
+        is_unfit = self._services.peers.is_unfit_leader(state.leader)
+        if not is_unfit and links.is_followed_by_majority(state.leader, state.epoch):
             return  # Only this replica's link failed. A claim would make the two alternate.
         is_unheard = state.epoch > max(links.epoch, self._suspected_epoch)
         is_unheard &= tail.revision > 0  # Otherwise that leader ended with its generation.
-        if is_unheard and not is_degraded and state.leader not in ("", name):
+        if is_unheard and not is_unfit and state.leader not in ("", name):
             # No message has arrived from that leader yet, so it gets one full timeout.
             timeout_seconds = MAX_MISSED_TICKS * links.tick_seconds
             if not await links.changed.wait_until(self._has_healthy_leader, timeout_seconds):

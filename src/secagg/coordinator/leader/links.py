@@ -82,6 +82,7 @@ class LinkHub:
         self.suspected_names: Collection[str] = ()
         self._own_links, self._clock = own_links, own_links.clock
         self._verdicts: Degradations = {}
+        self._slow_names: frozenset[str] = frozenset()
         self._epoch = self._followed_epoch = 0
         self._states: dict[str, bytes] = {}
         self._hints: dict[str, Hints] = {}
@@ -127,10 +128,10 @@ class LinkHub:
         self._wake_senders()
 
     def begin_takeover(self, peers: Peers) -> None:
-        """A takeover is a handover if the previous leader is degraded, and every node is linked."""
+        """A takeover is a handover if the previous leader is unfit, and every node is linked."""
         unlinked_nodes = set(peers.linked_nodes).difference(self.list_nodes())
         self.has_unlinked_node = any(node.name not in peers.degradations for node in unlinked_nodes)
-        is_handover = peers.leader_name in peers.degradations and not unlinked_nodes
+        is_handover = peers.is_unfit_leader(peers.leader_name) and not unlinked_nodes
         self._handover_links = list(self.links) if is_handover else []
 
     @property
@@ -170,6 +171,11 @@ class LinkHub:
     def set_verdicts(self, verdicts: Degradations) -> None:
         if verdicts != self._verdicts:
             self._verdicts = verdicts
+            self._wake_senders()
+
+    def set_slow_names(self, names: frozenset[str]) -> None:
+        if names != self._slow_names:
+            self._slow_names = names
             self._wake_senders()
 
     def _wake_senders(self, links: Iterable[Link] | None = None) -> None:
@@ -285,6 +291,7 @@ class LinkHub:
                     hints=_select_changed(hints, sent_hints),
                     nodes=None if nodes in (None, sent_nodes) else self._nodes,
                     verdicts=None if self._verdicts is verdicts else self._verdicts,
+                    slow_names=self._slow_names,
                     certificates=None if certificates == sent_certificates else self.certificates,
                 )
                 sent_certificates = certificates
