@@ -4,7 +4,8 @@
 
 A point is `TARGET:RESOURCE=VALUE[@SECONDS]`. The fault starts that long after the second round's
 opening, and ends with its version. `link` is in Mbps at full size, `disk` is the seconds of an
-fsync, `cpu` is a factor, and `cut` isolates the replica for that many seconds.
+fsync, `mibps` caps the disk at 100 IOPS and that many MiB a second, `cpu` is a factor, and
+`cut` isolates the replica for that many seconds.
 """
 
 import argparse
@@ -26,10 +27,12 @@ POINTS = (
     "follower:disk=0.8",
     "leader:disk=0.8",
     "leader:disk=3",
+    "leader:mibps=8",
+    "follower:mibps=20",
     "follower:cpu=300",
     "leader:cut=200@330",
 )
-_POINT_PATTERN = re.compile(r"(leader|follower):(link|disk|cpu|cut)=([\d.]+)(?:@([\d.]+))?")
+_POINT_PATTERN = re.compile(r"(leader|follower):(link|disk|mibps|cpu|cut)=([\d.]+)(?:@([\d.]+))?")
 
 
 def run_point(point, seed=0, round_count=3, **options):
@@ -46,6 +49,8 @@ def run_point(point, seed=0, round_count=3, **options):
                 job.set_node_mbps(node, float(value))
             elif resource == "disk":
                 node.disk.fsync_seconds = float(value)
+            elif resource == "mibps":
+                job.set_disk_mibps(node, float(value))
             elif resource == "cpu":
                 node.cpu_slowdown = float(value)
             else:
@@ -55,6 +60,7 @@ def run_point(point, seed=0, round_count=3, **options):
         world.scheduler.call_later(float(delay_seconds), start_fault)
         results.append(job.run_round())
         job.set_node_mbps(nodes[0], NODE_MBPS)
+        job.set_disk_mibps(nodes[0], None)
         nodes[0].disk.fsync_seconds, nodes[0].cpu_slowdown = HEALTHY_FSYNC_SECONDS, 1.0
         results += [job.run_round() for _ in range(round_count - 2)]
         return world.nodes.index(nodes[0]), results

@@ -8,6 +8,7 @@ messages, are discounted on the links.
 import asyncio
 import contextlib
 import dataclasses
+import os
 import re
 import sys
 
@@ -40,9 +41,16 @@ _MODEL_CONSTANTS = (
     "_DISTANT_HEDGE_BYTES_PER_SECOND",
     "_FAST_RATE",
     "_HEDGE_BYTES_PER_SECOND",
+    "_MIN_COMPARED_BYTES",
     "_SOCKET_BUFFER_BYTES",
 )
-_NODE_CONSTANTS = ("_MIN_BUSY_DISK_RATE", "_MIN_RATE", "_MIN_UNCOMMITTED_BYTES", "_UNTRAINED_RATE")
+_NODE_CONSTANTS = (
+    "_DISK_PROBE_BYTES_PER_SECOND",
+    "_MIN_BUSY_DISK_RATE",
+    "_MIN_RATE",
+    "_MIN_UNCOMMITTED_BYTES",
+    "_UNTRAINED_RATE",
+)
 _REQUEST_LINE = re.compile(rb"[A-Z]+ /v1/(?:jobs/[^/ ]+/)?([a-z-]+)")
 _BULK_PATHS = {b"catch-ups", b"mirrors", b"probe", b"uploads", b"versions"}
 _BLOB_PATHS = {b"blobs", b"masks", b"offers"}
@@ -145,6 +153,17 @@ class ScaledJob:
     def set_node_mbps(self, node, mbps):
         """`mbps` is the rate at full size."""
         node.set_link_rate(mbps * 125_000 * self._node_factor)
+
+    def set_disk_mibps(self, node, mibps):
+        """`mibps` is in MiB a second at full size, or None. A blob's bytes are discounted."""
+
+        def get_write_size(descriptor):
+            is_probe = os.readlink(f"/proc/self/fd/{descriptor}").endswith("probe")
+            factor = 1.0 if is_probe else self._node_factor / MODEL_FACTOR
+            return factor * os.fstat(descriptor).st_size
+
+        node.disk.get_write_size = get_write_size
+        node.disk.set_limits(mibps and mibps * 2**20 * self._node_factor)
 
     def _count_gigabytes(self):
         world = self.world
