@@ -41,10 +41,10 @@ def extrapolate_values(values: NDArray[np.uint32], last_point: int) -> Elements:
 def compute_lagrange_weights(points: Elements, targets: Elements) -> Elements:
     """Return the matrix that maps the values at the distinct `points` to those at `targets`.
 
-    No target may be one of `points`.
+    No target may be one of `points`. Both are small: the cost includes a table up to the largest.
     """
     differences = targets[:, None] - points
-    weights = invert_elements(differences) * compute_leading_weights(points) % FIELD_PRIME
+    weights = invert_differences(differences) * compute_leading_weights(points) % FIELD_PRIME
     return weights * multiply_columns(differences)[:, None] % FIELD_PRIME
 
 
@@ -63,15 +63,26 @@ def multiply_matrices(left: Elements, right: Elements) -> Elements:
 def multiply_columns(matrix: Elements) -> Elements:
     """Return the product of each row."""
     products = np.ones(len(matrix), np.int64)
-    for column in matrix.T:
-        products = products * column % FIELD_PRIME
-    return products
+    while half_count := matrix.shape[1] // 2:
+        if matrix.shape[1] % 2:
+            products = products * matrix[:, -1] % FIELD_PRIME
+        matrix = matrix[:, :half_count] * matrix[:, half_count : 2 * half_count] % FIELD_PRIME
+    return products * matrix[:, 0] % FIELD_PRIME
 
 
 def invert_elements(values: Elements) -> Elements:
-    distinct, indexes = np.unique(values, return_inverse=True)
-    inverses = np.array([pow(value, -1, FIELD_PRIME) for value in distinct.tolist()], np.int64)
-    return inverses[indexes].reshape(values.shape)
+    """Invert a flat array of nonzero elements with one exponentiation (Montgomery's method)."""
+    factors = values.tolist()
+    *prefixes, product = accumulate(factors, _multiply_elements, initial=1)
+    inverse_product = pow(product, -1, FIELD_PRIME)
+    inverse_prefixes = list(accumulate(factors[:0:-1], _multiply_elements, initial=inverse_product))
+    return np.array(prefixes, np.int64) * np.array(inverse_prefixes[::-1], np.int64) % FIELD_PRIME
+
+
+def invert_differences(differences: NDArray[np.int64]) -> Elements:
+    """Invert small nonzero integers of either sign through a table."""
+    inverses = invert_elements(np.arange(1, np.abs(differences).max() + 1))
+    return np.concatenate(([0], inverses, FIELD_PRIME - inverses[::-1]))[differences]
 
 
 def join_halves(sums: NDArray[np.int64]) -> Elements:

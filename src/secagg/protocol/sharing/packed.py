@@ -19,7 +19,7 @@ from secagg.protocol.sharing.field import (
     compute_leading_weights,
     extrapolate_values,
     generate_elements,
-    invert_elements,
+    invert_differences,
     multiply_columns,
     multiply_matrices,
 )
@@ -89,7 +89,8 @@ def combine_elements(
     # (x - point) over the other points. The checksum is linear, so one product tests every j.
     highest = multiply_matrices(compute_leading_weights(points)[None], rows)
     differences = targets[:, None] - points
-    products = multiply_columns(differences)[:, None] * invert_elements(differences) % FIELD_PRIME
+    inverses = invert_differences(differences)
+    products = multiply_columns(differences)[:, None] * inverses % FIELD_PRIME
     syndromes = multiply_matrices(multiply_matrices(highest, coefficients.T), products)
     matches = np.flatnonzero(syndromes[0] == syndrome)
     if not len(matches):

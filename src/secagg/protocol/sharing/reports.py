@@ -257,9 +257,9 @@ def restore_report_sum(
     waits for one more, which tolerates one incorrect answer; with more, it aborts. An answer of
     another size than `layout.get_share_bytes(kind)` is ignored.
     """
-    shares = {
-        member_index: np.frombuffer(answer, "<u4").astype(np.int64) % FIELD_PRIME
-        for member_index, answer in answers.items()
-        if len(answer) == layout.get_share_bytes(kind)
-    }
+    share_bytes = layout.get_share_bytes(kind)
+    valid_answers = {index: item for index, item in answers.items() if len(item) == share_bytes}
+    elements = np.frombuffer(b"".join(valid_answers.values()), "<u4").astype(np.int64) % FIELD_PRIME
+    rows = elements.reshape(-1, share_bytes // ELEMENT_BYTES)
+    shares = dict(zip(valid_answers, rows, strict=True))
     return combine_elements(shares, layout.parameters, run, layout.get_element_count(kind))
