@@ -116,6 +116,8 @@ class Status(Message, frozen=True, kw_only=True):
     task_delay_seconds: float | msgspec.UnsetType = msgspec.UNSET
     """With open tasks: the site first waits for a random part of this, because a burst of
     handshakes would delay rounds."""
+    prefetch_roster_digest: Digest | msgspec.UnsetType = msgspec.UNSET
+    """Names a large roster until version 1, whose certificate makes every site fetch one."""
 
 
 class HeadDocuments(Message, frozen=True):

@@ -173,6 +173,8 @@ class JobAgent:
     ) -> None:
         async def follow_versions() -> None:
             await self._downloader.start()
+            if self._link.clock.is_open:
+                await self._versions.prefetch_first_roster()
             await self._follow_head(until_version)
             if not record_arrival():
                 await self._follow_head(None)

@@ -394,6 +394,7 @@ class SessionHub:
             is_node_ready=self._is_ready,
             open_task_ids=state.open_task_ids,
             task_delay_seconds=get_task_delay(view) if state.open_tasks else UNSET,
+            prefetch_roster_digest=view.prefetch_roster_digest or UNSET,
             model_bytes=view.pacing.model_size,
             upload_bytes=view.pacing.upload_size,
             queue_seconds=state.last_upload.seconds if state.last_upload else None,

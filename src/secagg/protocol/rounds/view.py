@@ -25,6 +25,9 @@ from secagg.protocol.wire import BlobRef, BytesLike, Flags, list_positions, unpa
 Blobs = Mapping[bytes, BytesLike]
 """Verified blob contents by digest."""
 
+_MIN_PREFETCHED_ROSTER_BYTES = 2**16
+"""About 1,000 sites. A smaller roster takes a link of 2 Mbps at most a quarter of a second."""
+
 _verify_policy = lru_cache(maxsize=2 * MAX_TOTAL_JOB_COUNT)(verify_policy)
 
 
@@ -290,6 +293,13 @@ class StateView:
         """Expects the last plan's upload size, which a mostly frozen model keeps far smaller."""
         last_upload = self.state.last_upload
         return self.pacing.scale_uploads(*last_upload.byte_counts) if last_upload else self.pacing
+
+    @cached_property
+    def prefetch_roster_digest(self) -> bytes | None:
+        """From version 1 on, a site gets its first roster with the head's certificate."""
+        roster, version = self.state.roster, self.state.head_manifest.version
+        is_announced = version == 0 and roster.size >= _MIN_PREFETCHED_ROSTER_BYTES
+        return roster.digest if is_announced else None
 
     @cached_property
     def _next_sample_ranks(self) -> dict[int, int]:

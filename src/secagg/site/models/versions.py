@@ -8,7 +8,7 @@ from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from secagg.concurrency import run_in_thread_to_completion
+from secagg.concurrency import run_in_thread_to_completion, run_until_first_returns
 from secagg.configuration import ClientConfig
 from secagg.errors import ProtocolError
 from secagg.protocol.chain import (
@@ -28,6 +28,7 @@ from secagg.site.network.job_connection import JobConnection
 from secagg.site.observer import SiteObserver
 from secagg.site.rounds.guard import Guard
 from secagg.storage.files import write_durably
+from secagg.transport.errors import RequestError
 
 _RECENT_VERSION_COUNT = 4
 """Beyond this many deltas the whole model is smaller."""
@@ -127,6 +128,25 @@ class VersionTracker:
                     await self._replace_stored_roster(stored_data, data, roster)
                 self._rosters = {**dict(list(self._rosters.items())[-1:]), digest: roster}
             return self._rosters[digest]
+
+    async def prefetch_first_roster(self) -> None:
+        """Fetch the roster that the node announces, unless one is stored. Later ones are deltas.
+
+        Otherwise the phase `keys` would wait while it shares the link with the model.
+        """
+
+        def get_announced_digest() -> bytes | None:
+            status = self._connection.status
+            return (status.prefetch_roster_digest or None) if status else None
+
+        if (digest := get_announced_digest()) is None:
+            return
+        with contextlib.suppress(ProtocolError, RequestError, OSError):  # A run fetches it again.
+            if not self._roster_path.exists():
+                await run_until_first_returns(
+                    self.get_roster(digest),
+                    self._connection.changed.wait_until(lambda: get_announced_digest() != digest),
+                )
 
     async def _replace_stored_roster(self, stored_data: bytes, data: bytes, roster: Roster) -> None:
         """The guard's sets have the indexes of the stored roster. If that is lost, they stay."""
