@@ -6,6 +6,9 @@ those of a whole sample do not measure the node's link. An idle site without a r
 its downlink, and fetches the head if that is slow, because a whole model can take longer than the
 round after an announcement.
 
+A slow node lowers the rates that its sites measure. So a site that joins an attempt with a slow
+uplink probes it again, unless its last uploads agree.
+
 A transfer that falls far below the previous rate continues on a new connection, once, and on
 another node if the rest would be slow. The abandoned connection does not lower the rate.
 
@@ -17,6 +20,7 @@ import asyncio
 import contextlib
 import math
 import random
+from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, NoReturn
 
@@ -65,6 +69,9 @@ _UPLOAD_MARGIN = 1.25
 _MAX_UPLINK_LATENCY_FACTOR = 1.5
 """By how much subtracting the latency may raise the rate of a slow probe. A site whose uplink is
 overstated by `RATE_VARIATION` gets no narrow upload, and the round then waits for it."""
+_RATE_TOLERANCE = 1.25
+"""A measurement confirms a rate unless it is higher by this factor."""
+_CONFIRMING_PROBE_COUNT = 2
 _SPARE_TIMEOUT_COUNT = 2
 """Liveness timeouts before the deadline: one for a failover, and one for the commit."""
 _BUFFERED_BYTES = 4 * CHUNK_BYTES
@@ -109,6 +116,10 @@ class DirectionState:
         self.estimator = RateEstimator()
         self.queue = LinkQueue(lambda: self.estimator.peak_rate)
         self.needs_probes = True
+        self.rate_to_verify = 0
+        """The probes end early if they confirm this rate."""
+        self.transfer_rates: deque[int] = deque(maxlen=3)
+        """Of the last complete transfers."""
         self.probe_lock = asyncio.Lock()
         self.prober: Direction | None = None
         """The last holder of `probe_lock`."""
@@ -187,9 +198,20 @@ class Direction:
             self.estimator.clear()
             self.request_probes()
 
-    def request_probes(self) -> None:
-        self._state.needs_probes = True
+    def request_probes(self, rate_to_verify: int = 0) -> None:
+        self._state.needs_probes, self._state.rate_to_verify = True, rate_to_verify
         self._connection.changed.notify()
+
+    def verify_rate(self, status: Status) -> None:
+        """Probe again unless transfers agree on the rate, or recent probes have measured it."""
+        rates, estimator = self._state.transfer_rates, self.estimator
+        if rates:
+            is_reliable = len(rates) > 1 and max(rates) <= _RATE_TOLERANCE * rates[-1]
+        else:
+            age_seconds = get_monotonic_time() - estimator.measured_at
+            is_reliable = age_seconds < SLOW_FRACTION * _get_window_seconds(status)
+        if estimator.rate and not (is_reliable or self.needs_probes):
+            self.request_probes(estimator.rate)
 
     async def end_probes(self, transfer_size: int) -> None:
         """Let the probe in flight finish before a transfer that is large enough to replace it.
@@ -321,6 +343,7 @@ class Direction:
             raise
         if state.measurer is self:
             self.estimator.finish_transfer(get_monotonic_time())
+            state.transfer_rates.append(self.estimator.rate)
         self._interrupted_at_node = None
 
     def _get_min_rate(self, size: int) -> float:
@@ -398,7 +421,10 @@ class Direction:
                     rate = min(rate, max(marginal_rate, proven_rate / RATE_VARIATION))
                 # The leader acts on the first reported rate, so that one must be reliable.
                 is_due = self.rate > 0 or 2 * probe_count >= PROBE_COUNT
-                if is_fast or (is_due and not (is_preliminary and self._is_buffered)):
+                if rate <= _RATE_TOLERANCE * self._state.rate_to_verify:
+                    if probe_count >= _CONFIRMING_PROBE_COUNT:
+                        return
+                elif is_fast or (is_due and not (is_preliminary and self._is_buffered)):
                     self.estimator.add_lower_bound(rate, get_monotonic_time())
                     self.estimator.set_upper_bound(min(max_rate, known_max_rate))
             if self.rate:
@@ -457,6 +483,8 @@ class Link:
         )
 
     def set_deadline(self, run: bytes, seconds_left: float) -> None:
+        if run != self._run and self.is_slow and (status := self._connection.status):
+            self.upload.verify_rate(status)
         self._run = run
         self._deadline = get_monotonic_time() + seconds_left
 
