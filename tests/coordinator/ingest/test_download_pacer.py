@@ -29,6 +29,7 @@ class Site:
     has_trained: bool
     upload_rate: int | None = None
     stalls_at: float = math.inf
+    stated_rate: int | None = None
     holds_model: bool = True
     """A site that has never trained fetches one while it is announced, if the round has time."""
     started_at: float | None = None
@@ -103,7 +104,8 @@ def run_downloads(sites, *, has_prefetch=True, earlier_training_seconds=0.0, loa
             inputs = (view if now >= loaded_at else stale_view, now, view.state)
             for key, site in node_sites.items():
                 if now == site.requested_at:
-                    if not pacer.add_request(key, site.create_request(), site.rate, *inputs):
+                    rate = site.stated_rate or site.rate
+                    if not pacer.add_request(key, site.create_request(), rate, *inputs):
                         site.started_at = now
                 elif site.started_at is not None and site.rate <= SLOW_RATE:
                     size = site.get_sent_size(now)
@@ -240,3 +242,23 @@ def test_nothing_waits_for_slow_sites_that_cannot_be_counted(changes, max_second
             vars(site).update(changes)
 
     assert get_longest_wait(run_downloads(sites)) <= max_seconds
+
+
+def get_slack_seconds(sites):
+    """Return the time from the last report of a paced site to that of a slow one that remains."""
+    slow_sites = [site for site in sites if site.rate == SLOW_RATE and site.stalls_at == math.inf]
+    paced_sites = [site for site in sites if site.rate > SLOW_RATE]
+    return max(site.reported_at for site in slow_sites) - max(
+        site.reported_at for site in paced_sites
+    )
+
+
+@pytest.mark.parametrize(("stated_rate", "min_seconds"), [(SLOW_RATE, 22.5), (150_000, 10)])
+def test_paced_sites_report_well_before_the_slow_ones(stated_rate, min_seconds):
+    """Whole models need more than the lowest rate. A slow node has lowered `stated_rate`."""
+    sites = create_sites(trained_fraction=1.0)
+    for site in sites:
+        site.holds_model = site.rate == SLOW_RATE
+        site.stated_rate = stated_rate if site.rate == SLOW_RATE else None
+
+    assert get_slack_seconds(run_downloads(sites)) > min_seconds

@@ -29,6 +29,8 @@ _MIN_SLOW_FRACTION = SLOW_FRACTION / 3
 """Of the upload window. Only a download that takes this long lets others wait."""
 _TRAINING_MARGIN = 1.25
 """Of a waiting site's stated training time."""
+_SLACK_TIMEOUT_COUNT = 1.5
+"""Of the liveness timeout: the lease of a site that vanishes silently, or one failover."""
 _MIN_STATED_COUNT = 8
 """Fewer training times say too little about a site that states none."""
 _MAX_STATED_COUNT = 1000
@@ -45,7 +47,8 @@ _SOCKET_BUFFER_BYTES = 4 * 2**20
 @dataclass(eq=False)
 class _SlowDownload:
     request: ModelDownload
-    rate: int
+    rate: float
+    started_at: float
     ends_at: float
     updated_at: float
     """The time of the last byte, or infinity once the blob is complete."""
@@ -112,7 +115,7 @@ class DownloadPacer:
         }
         if download.duration_seconds >= _MIN_SLOW_FRACTION * settings.upload_window_seconds:
             ends_at = now + download.duration_seconds
-            self._slow_downloads[key] = _SlowDownload(request, rate, ends_at, now)
+            self._slow_downloads[key] = _SlowDownload(request, rate, now, ends_at, now)
             return False
         if attempt is None or not (request.is_sampled and rate) or request.is_resumed:
             return False
@@ -147,6 +150,9 @@ class DownloadPacer:
         if has_ended and sent_size < request.size:
             del self._slow_downloads[key]
             return
+        if now > download.started_at:  # A slow node may have lowered the stated rate.
+            min_rate = (sent_size - _SOCKET_BUFFER_BYTES) / (now - download.started_at)
+            download.rate = max(download.rate, min_rate)
         missing_size = request.bytes_left - sent_size + _SOCKET_BUFFER_BYTES
         download.ends_at = min(download.ends_at, now + missing_size / download.rate)
         download.updated_at = math.inf if has_ended else now
@@ -158,8 +164,9 @@ class DownloadPacer:
         return now < attempt.opened_at + attempt.settings.liveness_timeout_seconds / 3
 
     def _estimate_last_report(self, view: StateView, now: float) -> float:
-        """Return when the last of the slow sites that the attempt can count ends its training.
+        """Return by when the waiting sites should report: a lease before the slow ones do.
 
+        The last of the slow sites that the attempt can count may vanish, so the second last counts.
         Of `count` sites without a training time, the longest is expected at the quantile
         `count / (count + 1)` of the stated times.
         """
@@ -168,7 +175,7 @@ class DownloadPacer:
         attempt, positions = view.run.attempt, view.run.context.position_by_index
         stated_seconds = sorted(self._training_seconds.values()) or [0.0]
         stall_seconds = 2 * attempt.settings.liveness_timeout_seconds
-        last_report_time, unstated_count = now, 0
+        durations, unstated_count = [0.0], 0
         for download in sorted(self._slow_downloads.values(), key=lambda item: -item.ends_at):
             request = download.request
             if (
@@ -185,9 +192,11 @@ class DownloadPacer:
             upload = (view.expected_pacing.narrow_upload_size, request.upload_rate)
             deadline = attempt.upload_deadline - get_transfer_seconds(upload)
             if report_time <= min(attempt.report_deadline, deadline):
-                last_report_time = max(last_report_time, report_time)
+                durations.append(report_time - attempt.opened_at)
                 unstated_count += not request.training_seconds
-        return last_report_time
+        seconds = max(sorted(durations)[-2:][0], max(durations) / RATE_VARIATION)
+        slack_seconds = _SLACK_TIMEOUT_COUNT * attempt.settings.liveness_timeout_seconds
+        return attempt.opened_at + seconds - slack_seconds
 
     def select_downloads(
         self, view: StateView, now: float, state: ClusterState | None = None
