@@ -59,3 +59,30 @@ def test_waiting_uploads_are_counted_without_a_delay(unpaced_seconds, fault):
 
         assert measure_remaining_seconds(world) < unpaced_seconds + 1
         assert world.checker.survivor_sets == [set(range(LAYOUT.site_count))]
+
+
+def measure_time_after_departure():
+    """The site that vanishes needs 42 s, two others need 20 s, and the paced ones 5 s."""
+    durations = [42, 20, 20] + [5] * 13
+    layout = Layout(
+        replica_count=1, site_count=16, sample_size=16, min_survivors=12, parameter_count=2**18
+    )
+    with open_world(0, layout) as world:
+        world.checker.max_error, world.checker.faulty_sites = 2e-4, {0}
+        for site, seconds in zip(world.sites, durations, strict=True):
+            site.uplink.bytes_per_second = 3 * layout.parameter_count / seconds
+        assert world.run_for(2 * layout.round_seconds, lambda: world.phase == "upload")
+        world.run_for(14)
+        faults.lose_power(world, world.sites[0], 600)
+        return measure_remaining_seconds(world)
+
+
+def test_no_paced_upload_ends_last_if_the_slowest_site_vanishes(monkeypatch):
+    monkeypatch.setattr("secagg.coordinator.ingest.transfer_queue.MIN_QUEUED_BYTES", 0)
+    # The default buffers would hold most of these small uploads.
+    monkeypatch.setattr("secagg.site.rounds.uploads.CHUNK_BYTES", 2**14)
+    monkeypatch.setattr("tests.deterministic.network._SEND_BUFFER_BYTES", 2**14)
+    paced_seconds = measure_time_after_departure()
+    monkeypatch.setattr(UploadPacer, "can_start", lambda *_: True)
+
+    assert paced_seconds < measure_time_after_departure() + 0.5

@@ -30,6 +30,7 @@ class Hints(Document, frozen=True, kw_only=True, omit_defaults=True):
     run: bytes = b""
     should_flush: bool = False
     expected_upload_end: float = 0.0
+    earliest_upload_end: float = 0.0
     is_end_distant: bool = False
     """See `site_heartbeats.is_end_distant`."""
     prefetch_seconds: float = 0.0
@@ -42,7 +43,13 @@ class Hints(Document, frozen=True, kw_only=True, omit_defaults=True):
 
     def omit_core_fields(self) -> "Hints":
         """Return the hints for a worker. The fields that only cores read change most often."""
-        return replace(self, should_flush=False, expected_upload_end=0.0, lease_ends={})
+        return replace(
+            self,
+            should_flush=False,
+            expected_upload_end=0.0,
+            earliest_upload_end=0.0,
+            lease_ends={},
+        )
 
 
 class LeaderUpdate(Document, frozen=True, kw_only=True, omit_defaults=True):

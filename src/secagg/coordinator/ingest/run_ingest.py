@@ -171,7 +171,7 @@ class RunIngest:
 
     def _update_pacer(self) -> None:
         if (hints := self._services.follower.hints).run == self.digest:
-            self._pacer.expected_end = hints.expected_upload_end
+            self._pacer.expected_end = hints.earliest_upload_end
 
     async def _report_overdue_commits(self) -> NoReturn:
         """The sites of a degraded node leave it, and send their uploads to another.

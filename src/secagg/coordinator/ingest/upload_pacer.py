@@ -9,8 +9,9 @@ from collections.abc import Callable
 from secagg.coordinator.ingest.rate_reservations import RateReservations
 from secagg.protocol.rounds.pacing import RATE_VARIATION, SLOW_FRACTION
 
-_TARGET_FRACTION = 0.75
-"""Of the slowest upload's duration. The rest is for checkpoints and for a failover."""
+_TARGET_FRACTION = 0.65
+"""Of the slow uploads' duration. In the rest, a vanished site's lease ends, a lost node's uploads
+are repeated, or a node that has become slow completes its own."""
 _TAPER_FRACTION = 0.1
 """Of that duration. The rate aims this much earlier, and then falls, so that no burst remains."""
 _MIN_PHASE_FRACTION = SLOW_FRACTION / 2
@@ -32,7 +33,7 @@ class UploadPacer:
         self._started_at, self._deadline = started_at, deadline
         self._min_phase_seconds = _MIN_PHASE_FRACTION * window_seconds
         self.expected_end = deadline
-        """The leader's estimate of the slowest upload's end. At the deadline, nothing is paced."""
+        """The leader's `earliest_upload_end`. At the deadline, nothing is paced."""
         self._reservations = RateReservations()
 
     def _get_target_time(self) -> float:

@@ -482,6 +482,7 @@ class Driver:
                 run=collection.view.state.digest if collection else b"",
                 should_flush=self.leader.should_flush,
                 expected_upload_end=collection.expected_upload_end if collection else 0.0,
+                earliest_upload_end=collection.earliest_upload_end if collection else 0.0,
                 is_end_distant=self._is_end_distant,
                 prefetch_seconds=0.0 if collection else self.leader.scheduler.prefetch_seconds,
                 cut_off=frozenset(collection.cut_off if collection else ()),

@@ -11,8 +11,10 @@ from secagg.protocol.operations import Exclusion
 from secagg.protocol.rounds.pacing import (
     RATE_VARIATION,
     assume_peak_rates,
+    estimate_min_phase_seconds,
     get_download_bytes_left,
     get_site_slack,
+    get_transfer_seconds,
 )
 from secagg.protocol.rounds.presence import Presence
 from secagg.protocol.rounds.requests import get_answer_phase
@@ -67,6 +69,9 @@ class PhaseCollection:
         """For a site whose failover needs more than the extension. The upload phase sets it."""
         self.expected_upload_end = view.attempt.upload_deadline
         """When the last awaited upload ends at the measured rates, in the upload phase."""
+        self.earliest_upload_end = view.attempt.upload_deadline
+        """A lower estimate, against which nodes pace. It never rises, because a slow node lowers
+        the measured rates, and the other nodes must not idle then."""
 
     def _list_expected_positions(self) -> list[int]:
         view = self.view
@@ -273,7 +278,7 @@ class PhaseCollection:
         """Find the pending uploads that cannot finish by their deadlines."""
         if not self._is_estimate_due(now):
             return
-        view, transfer_seconds = self.view, 0.0
+        view, transfer_seconds, durations = self.view, 0.0, []
         for position in self.pending:
             report = self._presence.get_report(view.context.sample[position])
             upload_size = self.get_upload_bytes_left(position)
@@ -283,7 +288,12 @@ class PhaseCollection:
             self._update_lateness(position, report, demands, now)
             if position not in self._late_since and self.get_exclusion(position, now) is None:
                 transfer_seconds = max(transfer_seconds, -get_site_slack(0, report, 0, upload_size))
+                planned_size = view.upload_format.get_planned_size(position)
+                durations.append(get_transfer_seconds((planned_size, report.upload_rate)))
         self.expected_upload_end = min(now + transfer_seconds, view.attempt.upload_deadline)
+        if not view.is_early:  # Early uploads start at different times, and are not paced.
+            end_time = view.state.phase_started_at + estimate_min_phase_seconds(durations)
+            self.earliest_upload_end = min(self.earliest_upload_end, end_time)
 
     def _update_lateness(
         self, position: int, report: Report, demands: list[_Demand], now: float

@@ -60,6 +60,16 @@ def is_slow(seconds_left: float, *transfers: Transfer) -> bool:
     return get_slack_seconds(SLOW_FRACTION * seconds_left, *transfers) < 0
 
 
+def estimate_min_phase_seconds(durations: Collection[float]) -> float:
+    """Return how long a phase lasts even if its slowest sites vanish, speed up or send less.
+
+    `durations` are the sites' predicted ones. The result is the median of the longest, and one
+    site alone counts with half of its duration.
+    """
+    min_seconds = max(durations, default=0.0) / RATE_VARIATION
+    return statistics.median_low([min_seconds, *(item for item in durations if item > min_seconds)])
+
+
 def get_site_slack(
     seconds_left: float, report: Report, download_size: float, upload_size: float
 ) -> float:
