@@ -11,6 +11,7 @@ from secagg.coordinator import probes, replication
 from secagg.coordinator.ingest import state
 from secagg.coordinator.leader.links import LinkHub
 from secagg.protocol import health
+from secagg.storage.blobs import BlobStore
 from tests.deterministic import faults, network
 from tests.deterministic.federation import Layout
 from tests.deterministic.world import SiteMonitor, open_world
@@ -115,3 +116,22 @@ def test_throttled_disk_has_one_verdict_for_as_long_as_it_is_slow(monkeypatch):
         assert verdicts == [False, True] and world.leader is not node
         node.disk.set_limits(None)
         assert world.run_for(30, lambda: not verdicts[-1])
+
+
+def test_returning_replica_downloads_the_base_model_before_old_versions():
+    """It may have to lead, and rounds would then wait for that model."""
+    layout = Layout(parameter_count=2**17)
+    with open_world(0, layout) as world:
+        world.checker.max_error = 2e-4
+        node = next(item for item in world.nodes if item is not world.nodes[0])
+        node.crash()
+        world.scheduler.call_later(0.1, node.crash)
+        world.wait_for_version(8, 8 * layout.round_seconds)
+        world.workload.bugs_by_site = dict.fromkeys(range(layout.site_count), faults.hang)
+        model = world.checker.state.base_manifest.model
+        node.set_link_rate(model.size / 2)
+        node.boot()
+        started_at, blobs = world.now, BlobStore(node.directory.blob_directory)
+
+        assert world.run_for(40, lambda: blobs.has_blob(model))
+        assert world.now - started_at < 14

@@ -307,6 +307,7 @@ class BlobRepairer:
 
             async def fetch_batches() -> None:
                 for batch in batches:
+                    await self._wait_for_base_model()
                     missing.extend(await self._services.blobs.fetch_batch(batch))
 
             await asyncio.gather(*(fetch_batches() for _ in range(_REPAIR_CONCURRENCY // 2)))
@@ -318,8 +319,19 @@ class BlobRepairer:
         failures = await asyncio.gather(*(fetch_next() for _ in range(_REPAIR_CONCURRENCY)))
         return set().union(*failures)
 
+    async def _wait_for_base_model(self) -> None:
+        """Rounds wait for its download if this replica leads, and old versions would slow it."""
+        while (state := self._follower.state) and self._next_version < self._get_head_version():
+            view, model = self._follower.view, state.base_manifest.model
+            if view and view.state.base_manifest.model == model:
+                return
+            if not await asyncio.to_thread(self._local.is_blob_locked, model):
+                return
+            await asyncio.sleep(_PREFETCH_INTERVAL_SECONDS)
+
     async def _verify(self, blob: BlobRef) -> bool:
         try:
+            await self._wait_for_base_model()
             await self._services.blobs.verify_blob(blob)
         except (UnavailableError, OSError) as error:
             cause = error if isinstance(error, OSError) else error.__cause__
