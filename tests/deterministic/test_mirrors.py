@@ -67,6 +67,35 @@ def test_corrupt_file_is_copied_from_its_mirror(undisturbed_seconds, corrupt_fil
     assert seconds < undisturbed_seconds + 3
 
 
+@pytest.mark.parametrize("has_failure", [False, True])
+def test_site_sends_while_its_prefix_is_copied(undisturbed_seconds, monkeypatch, has_failure):
+    """The copy takes 4 s. With `has_failure`, the first one ends after its first batch."""
+    download_prefix, copy_count = MirrorRecovery._download_prefix, 0
+
+    async def download_slowly(*arguments):
+        nonlocal copy_count
+        copy_count += 1
+        data = b"".join([bytes(batch) async for batch in download_prefix(*arguments)])
+        for start in range(0, len(data), size := len(data) // 8 + 1):
+            yield data[start : start + size]
+            await asyncio.sleep(0.5 if copy_count == 1 else 0.0)
+            if has_failure and copy_count == 1:
+                return
+
+    def lose_node(world, node):
+        """The site's next node is not the one with its mirror."""
+        world.run_for(1.0)
+        mirror = next(item for item in world.nodes if item is not node and find_staged_file(item))
+        world.network.block_path(mirror, world.sites[0], 600)
+        faults.crash(world, node, 600)
+
+    monkeypatch.setattr(MirrorRecovery, "_download_prefix", download_slowly)
+    seconds = measure_remaining_seconds(lose_node)
+
+    assert copy_count == 1 + has_failure
+    assert seconds < undisturbed_seconds + (6 if has_failure else 2)
+
+
 def test_round_is_delayed_without_a_mirror(undisturbed_seconds, monkeypatch):
     monkeypatch.setattr(IngestState, "plan_mirrors", lambda *arguments, **options: [])
     # The leader may otherwise cut the site off early, depending on its random training time.

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator
+import logging
+from collections.abc import AsyncGenerator, Callable, Coroutine
+from typing import Any
 
 import numpy as np
 from aiohttp import web
@@ -12,6 +14,7 @@ from secagg.configuration import NodeAddress
 from secagg.coordinator.http import create_response, parse_digest, parse_integer, send_pieces
 from secagg.coordinator.ingest.messages import MIRRORS_PATH
 from secagg.coordinator.ingest.open_run import wait_for_open_run
+from secagg.coordinator.ingest.prefix_gap import MAX_PENDING_BYTES
 from secagg.coordinator.ingest.staging import StagedRun
 from secagg.coordinator.ingest.state import get_stall_seconds
 from secagg.coordinator.range_download import iterate_ranges
@@ -22,6 +25,8 @@ from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import BytesLike, decode
 from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.client import iterate_batches
+
+logger = logging.getLogger(__name__)
 
 
 class MirrorRecovery:
@@ -35,6 +40,7 @@ class MirrorRecovery:
         self._staging, self._peers = services.staging, services.peers
         self._follower = services.follower
         self._client = services.client
+        self._background_copies: set[asyncio.Task[None]] = set()
 
     def list_routes(self) -> list[web.RouteDef]:
         path = MIRRORS_PATH + "/{run}/{slot}"
@@ -59,12 +65,60 @@ class MirrorRecovery:
 
         return await send_pieces(request, size, lambda start: asyncio.to_thread(read_piece, start))
 
+    async def start_recovery(
+        self,
+        recover_upload: Callable[..., Coroutine[Any, Any, None]],
+        run: RunView,
+        slot: int,
+        offset: int,
+        site_rate: int,
+    ) -> int | None:
+        """Return None after the copy, or at once the offset from which a slow site sends meanwhile.
+
+        The copy must have begun by then. If it fails, the site returns to a nonzero `offset`, and
+        waits for the next one.
+        """
+        copy_seconds = run.attempt.settings.liveness_timeout_seconds / 2
+        may_overlap = not offset and 0 < site_rate * copy_seconds <= MAX_PENDING_BYTES
+        prefix_size: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+
+        def record_progress(copied_size: int, size: int) -> None:
+            is_partial = copied_size < size < run.upload_format.get_upload_size(slot)
+            if may_overlap and is_partial and not prefix_size.done():
+                prefix_size.set_result(size)
+
+        task = asyncio.create_task(recover_upload(on_progress=record_progress))
+        futures: list[asyncio.Future[Any]] = [task, prefix_size]
+        try:
+            await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+        except asyncio.CancelledError:
+            task.cancel()
+            raise
+        if task.done():
+            task.result()
+            return None
+        self._background_copies.add(task)
+        task.add_done_callback(self._end_background_copy)
+        return prefix_size.result()
+
+    def _end_background_copy(self, task: asyncio.Task[None]) -> None:
+        self._background_copies.remove(task)
+        if not task.cancelled() and (error := task.exception()):
+            logger.warning("cannot copy the prefix of an upload: %s", error)
+
     async def recover_upload(
-        self, run: RunView, slot: int, offset: int, sent_size: int, site_rate: int
+        self,
+        run: RunView,
+        slot: int,
+        offset: int,
+        sent_size: int,
+        site_rate: int,
+        *,
+        on_progress: Callable[[int, int], None] = lambda copied_size, size: None,
     ) -> None:
         """Extend the local file of `offset` bytes, whose site has sent `sent_size` bytes.
 
-        The site waits meanwhile. So a node is abandoned once its copy lags a stall timeout behind
+        The upload waits for it. So a node is abandoned once its copy lags a stall timeout behind
         what the site could have repeated at `site_rate`, in bytes a second.
         """
         files, path = self._staging.get_run(run), f"{MIRRORS_PATH}/{run.state.digest.hex()}/{slot}"
@@ -86,6 +140,7 @@ class MirrorRecovery:
                                 break
                         await asyncio.to_thread(files.append_bytes, slot, offset, batch)
                         offset += len(batch)
+                        on_progress(offset, size)
 
     async def _download_prefix(
         self, node: NodeAddress, path: str, offset: int, size: int, stall_seconds: float

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 
 from aiohttp import web
 
@@ -17,6 +18,7 @@ from secagg.coordinator.ingest.client import IngestClient, Transfer, get_chunk_s
 from secagg.coordinator.ingest.messages import UploadId
 from secagg.coordinator.ingest.mirror_recovery import MirrorRecovery
 from secagg.coordinator.ingest.open_run import find_open_run, wait_for_open_run
+from secagg.coordinator.ingest.prefix_gap import open_gap_appender
 from secagg.coordinator.ingest.staging import Appender
 from secagg.coordinator.ingest.state import get_stall_seconds
 from secagg.coordinator.request_body import URGENT_READ_COUNT, iterate_body
@@ -79,9 +81,13 @@ class UploadHandlers:
         rate = parse_integer(request, "rate", default=0)
         reservation = await self._ingest.reserve_upload(upload, rate, is_resumed=sent_size > 0)
         if sent_size > reservation.offset and reservation.may_use_mirror:
-            await self._recovery.recover_upload(
-                run, upload.slot, reservation.offset, sent_size, rate
+            recover_upload = functools.partial(
+                self._recovery.recover_upload, run, upload.slot, reservation.offset, sent_size, rate
             )
+            if offset := await self._recovery.start_recovery(
+                recover_upload, run, upload.slot, reservation.offset, rate
+            ):
+                return create_response(UploadProgress(offset, is_complete=False))
             reservation = await self._ingest.reserve_upload(upload, rate, is_resumed=True)
         return create_response(UploadProgress(reservation.offset, reservation.is_complete))
 
@@ -92,7 +98,8 @@ class UploadHandlers:
         offset = parse_integer(request, "offset")
         if offset + get_content_length(request, size) != size:
             raise RequestError(ErrorCode.BAD_REQUEST, f"offset plus Content-Length must be {size}")
-        async with self._staging.get_run(run).open_appender(upload.slot, offset) as append_bytes:
+        files, seconds = self._staging.get_run(run), run.attempt.settings.liveness_timeout_seconds
+        async with open_gap_appender(files, upload.slot, offset, seconds) as append_bytes:
             with self._ingest.track_transfer(upload, offset) as transfer:
                 await self._write_body(request, run, upload, transfer, append_bytes)
         await self._ingest.complete_upload(upload)
