@@ -44,6 +44,7 @@ class Replica:
         _, state.roster, state.renewals, base = self.state_blobs
         state.signed_base, state.attempt = SimpleNamespace(model=base, frozen=None), None
         state.open_tasks, self.services.is_read_only = (), False
+        state.base_manifest, self.services.follower.view = state.signed_base, None
         self.services.catalog.list_rosters = mock.AsyncMock(return_value=self.state_blobs[:2])
         self.services.blobs._fetch = self._fetch_blob
         self.services.blobs.fetch_batch = mock.AsyncMock(side_effect=lambda blobs: blobs)
