@@ -95,3 +95,20 @@ def test_site_that_has_never_trained_needs_only_a_delta_when_its_attempt_opens()
             assert sizes_at_training[index] - sizes[index] < 0.8 * model_size
         for index in set(range(layout.site_count)) - first_sample - second_sample:
             assert sizes[index] < model_size / 2
+
+
+def test_announced_sites_fetch_their_base_once_in_the_pause_before_the_opening():
+    layout = dataclasses.replace(LAYOUT, round_seconds=60, back_to_back=False)
+
+    def count_bytes():
+        return np.array([site.downlink.byte_count for site in world.sites])
+
+    with open_world(0, layout) as world:
+        world.wait_for_version(1, layout.round_seconds)
+        sizes_at_version, delta_size = count_bytes(), world.checker.state.head_manifest.delta.size
+        assert world.run_for(layout.round_seconds, lambda: world.phase != "idle")
+        sizes_at_opening = count_bytes()
+        world.wait_for_version(2, layout.round_seconds)
+
+        assert all(sizes_at_opening - sizes_at_version > 0.8 * delta_size)
+        assert all(count_bytes() - sizes_at_opening < 0.2 * delta_size)

@@ -97,7 +97,7 @@ class Status(Message, frozen=True, kw_only=True):
     """The site omits the later slices of its bit planes, unless it has begun to send them."""
     is_in_next_sample: bool = False
     prefetch_delay_seconds: Seconds | None = None
-    """After this time a fast link fetches the head too, because the opening awaits slow ones."""
+    """After this time a fast link fetches the head too, which is its attempt's base."""
     model_bytes: Count = 0
     upload_bytes: Count = 0
     """The estimated size of an upload at full width."""

@@ -3,7 +3,8 @@
 A sample is announced during the round before, so that its slow links can prefetch the head version.
 If none was, as for version 1 or after a restore, the leader first announces one and waits for the
 sites' rates, unless the model is too small to measure a link. An attempt then waits for prefetches,
-but at most `round_seconds` from the announcement, so a cadence is never delayed.
+but at most `round_seconds` from the announcement, so a cadence is never delayed. In the pause
+before a slot, fast links prefetch too.
 
 Beside other jobs, each draw takes its probabilities from `joint_draw`. A site that is overbooked
 nevertheless, because its rate was unknown or an attempt opens at an unexpected time, is replaced
@@ -178,7 +179,7 @@ class Scheduler:
         self.joint_draw = joint_draw
         self.waiting_reason: str | None = None
         self.prefetch_seconds = 0.0
-        """While the opening waits long for slow links, the others' downloads spread over this."""
+        """While the opening waits for its slot or for slow links, downloads spread over this."""
         self._presence, self._generator = presence, generator
         self._due_since: float | None = None
         self._attempt_count = 0
@@ -210,6 +211,7 @@ class Scheduler:
         outcome = self._find_waiting_reason(view, now)
         if outcome is not None:
             self.waiting_reason, self._due_since = outcome, None
+            self._prefetch_until_opening(view, now)
             return None
         if self._due_since is None:
             self._due_since = now
@@ -243,6 +245,17 @@ class Scheduler:
         state = proposal.state
         slot_at = self.joint_draw.align_slot(state.job, state.job_names, state.slot_at or now, now)
         return dataclasses.replace(proposal, state=replace(state, slot_at=slot_at))
+
+    def _prefetch_until_opening(self, view: StateView, now: float) -> None:
+        """The head is the next attempt's base, so a download now costs no additional byte.
+
+        In a short pause only some sites start, and the nodes pace the others after the opening.
+        """
+        pacing, idle_seconds = view.pacing, get_idle_seconds(view.state, now)
+        if pacing.is_measurable and 0 < idle_seconds < math.inf and not self.prefetch_seconds:
+            self.prefetch_seconds = max(
+                _PREFETCH_FRACTION * idle_seconds, _MIN_PREFETCH_FRACTION * pacing.window_seconds
+            )
 
     def draw_next_sample(self, view: StateView, now: float) -> list[int] | None:
         """Return the sample that the open attempt announces for the one after it."""
