@@ -15,9 +15,16 @@ from secagg.coordinator.ingest.messages import MirrorBatch, MirrorRange
 from secagg.coordinator.ingest.mirroring import Mirroring, read_batch
 from secagg.coordinator.ingest.staging import StagedRun
 from secagg.coordinator.link_messages import Hints
+from secagg.coordinator.path_latencies import PathLatencies
 from secagg.errors import ProtocolError
 from secagg.protocol.wire import encode
-from tests.coordinator.ingest.views import SLOW_RATE, create_state, receive_prefix
+from tests.coordinator.ingest.views import (
+    NARROW_SLOT,
+    SIZE,
+    SLOW_RATE,
+    create_state,
+    receive_prefix,
+)
 from tests.support.polling import wait_until
 
 RUN = bytes(32)
@@ -40,6 +47,7 @@ class Node:
         self.distances = Distances()
         services = SimpleNamespace(
             staging=SimpleNamespace(get_run=lambda run: self.files),
+            health=SimpleNamespace(latencies=PathLatencies()),
             follower=SimpleNamespace(
                 hints=Hints(run=RUN), clock=SimpleNamespace(get_time=float), changed=self.changed
             ),
@@ -104,7 +112,7 @@ def test_target_without_space_gets_one_empty_request_until_it_has_space(tmp_path
         sender, receiver = Node(tmp_path / "a"), Node(tmp_path / "b")
         sender.distances.set_round_trip_seconds(receiver.name, 0.08)
         sender.stage_prefixes(prefixes)
-        receiver.state.has_mirror_space = lambda byte_count: False
+        receiver.state.has_mirror_space = lambda byte_count, is_narrow: False
         await sender.mirroring._update_mirrors(receiver)
         assert receiver.request_count == len(prefixes)
 
@@ -114,6 +122,23 @@ def test_target_without_space_gets_one_empty_request_until_it_has_space(tmp_path
         del receiver.state.has_mirror_space
         await sender.mirroring._update_mirrors(receiver)
         assert receiver.read_files() == prefixes
+
+    asyncio.run(check())
+
+
+def test_target_whose_uploads_fill_their_budget_accepts_only_narrow_mirrors(tmp_path):
+    async def check():
+        sender, receiver = Node(tmp_path / "a"), Node(tmp_path / "b")
+        sender.stage_prefixes({0: b"a" * 100_000, NARROW_SLOT: b"b" * 100_000})
+        receiver.state.set_free_size(20 * SIZE)
+        assert not all(receiver.state.reserve_upload(item, SLOW_RATE, 0.0) for item in range(1, 20))
+
+        for _ in range(2):
+            await sender.mirroring._update_mirrors(receiver)
+
+        assert receiver.read_files() == {NARROW_SLOT: b"b" * 100_000}
+        assert receiver.received_size == 100_000
+        assert receiver.state.has_space(NARROW_SLOT, SLOW_RATE)
 
     asyncio.run(check())
 

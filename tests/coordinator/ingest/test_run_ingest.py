@@ -19,6 +19,7 @@ from secagg.coordinator.ingest.staging import Staging
 from secagg.coordinator.ingest.state import Stage
 from secagg.coordinator.ingest.upload_memory import UploadMemory, create_memory_file
 from secagg.coordinator.link_messages import Hints
+from secagg.coordinator.path_latencies import PathLatencies
 from secagg.coordinator.replication_progress import ReplicationProgress
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds import transitions
@@ -58,7 +59,7 @@ class Node:
             links=Mock(clock=self.follower.clock, longest_liveness_seconds=15.0),
             staging=Staging(path, memory),
             blobs=self,
-            health=SimpleNamespace(report_failure=self.failures.append),
+            health=SimpleNamespace(report_failure=self.failures.append, latencies=PathLatencies()),
             peers=SimpleNamespace(client=self, list_other_nodes=list),
         )
         self.owner = IngestOwner(self.services)

@@ -89,6 +89,33 @@ def test_mirrors_leave_disk_space_for_uploads():
     assert not create_state(free_size=0).has_mirror_space(10)
 
 
+@pytest.mark.parametrize(("narrow_count", "is_expected"), [(20, True), (120, False)])
+def test_narrow_mirrors_exceed_that_space_only_if_they_are_few(narrow_count, is_expected):
+    state = create_state(free_size=10 * SIZE)
+    state.run.upload_format.is_narrow = lambda slot: slot < narrow_count
+    for slot in range(6):
+        state.record_file_size(slot, SIZE - 1, 0.0)
+
+    assert state.has_mirror_space(SIZE, is_narrow=True) is is_expected
+
+
+@pytest.mark.parametrize(
+    ("narrow_count", "is_link_full", "expected_slots"),
+    [(20, True, {0}), (120, True, set()), (120, False, {0, 150})],
+)
+def test_full_link_carries_only_the_mirrors_of_few_narrow_uploads(
+    narrow_count, is_link_full, expected_slots
+):
+    state = create_state()
+    state.run.upload_format.is_narrow = lambda slot: slot < narrow_count
+    for slot in (0, 150):
+        receive_prefix(state, slot, SLOW_RATE, 1000)
+
+    ranges = state.plan_mirrors(390, 400, is_congested=False, is_link_full=is_link_full)
+
+    assert {item.slot for item in ranges} == expected_slots
+
+
 def test_backlog_lasts_until_a_commit_or_until_commits_are_overdue():
     state = create_state()
     add_uploads(state, range(32))

@@ -63,7 +63,8 @@ class Mirroring:
         self._files = services.staging.get_run(state.run)
         self._target: NodeAddress | None = None
         self._failed_targets: set[str] = set()
-        self._has_failed = False
+        self._failed_kinds: set[bool] = set()
+        """The values of `is_narrow` whose last update has failed."""
         self._expected_end = state.run.attempt.upload_deadline
 
     async def run(self) -> NoReturn:
@@ -82,19 +83,31 @@ class Mirroring:
             await asyncio.sleep(next_time - get_monotonic_time())
 
     async def _update_mirrors(self, target: NodeAddress) -> None:
+        """A target with little space accepts only the narrow uploads, so they have own batches."""
+        await self._update_kind(target, is_narrow=True)
+        await self._update_kind(target, is_narrow=False)
+
+    async def _update_kind(self, target: NodeAddress, *, is_narrow: bool) -> None:
+        def plan_ranges() -> list[MirrorRange]:
+            return [item for item in self._plan_ranges() if self._is_narrow(item) == is_narrow]
+
         try:
-            if self._has_failed:  # One empty request shows whether all streams would fail again.
-                probes = [item._replace(stop=item.start) for item in self._plan_ranges()[:1]]
+            # One empty request shows whether all streams would fail again.
+            if is_narrow in self._failed_kinds:
+                probes = [item._replace(stop=item.start) for item in plan_ranges()[:1]]
                 await self._send_ranges(target, probes)
-                self._has_failed = False
-            queries = [item for item in self._plan_ranges() if item.start == item.stop]
+                self._failed_kinds.remove(is_narrow)
+            queries = [item for item in plan_ranges() if item.start == item.stop]
             await self._send_ranges(target, queries)
-            await self._send_ranges(target, self._plan_ranges())
+            await self._send_ranges(target, plan_ranges())
         except (SecaggError, OSError) as error:
-            self._has_failed = True
+            self._failed_kinds.add(is_narrow)
             level = logging.DEBUG if target.name in self._failed_targets else logging.WARNING
             self._failed_targets.add(target.name)
             logger.log(level, "cannot mirror uploads to %s: %s", target.name, error)
+
+    def _is_narrow(self, item: MirrorRange) -> bool:
+        return self._state.run.upload_format.is_narrow(item.slot)
 
     def _select_target(self) -> NodeAddress | None:
         return next(iter(self._services.peers.list_other_nodes()), None)
@@ -107,6 +120,7 @@ class Mirroring:
             follower.clock.get_time(),
             self._expected_end,
             is_congested=self._is_congested(),
+            is_link_full=self._services.health.latencies.is_link_full,
         )
 
     async def _send_ranges(self, target: NodeAddress, ranges: list[MirrorRange]) -> None:
@@ -161,7 +175,7 @@ class Mirroring:
     async def receive_batch(self, ranges: list[MirrorRange], data: memoryview) -> list[int]:
         """Return the size of this node's copy for each range."""
         state = self._state
-        if not state.has_mirror_space(len(data)):
+        if not state.has_mirror_space(len(data), all(map(self._is_narrow, ranges))):
             raise UnavailableError("the staging area has no space for mirrors")
         pieces = {
             item: piece

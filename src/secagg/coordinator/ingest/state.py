@@ -21,13 +21,14 @@ otherwise precede its own. A checkpoint that a leader may have received is never
 
 A mirror gets the prefix that a site could not send again before the slowest upload is expected to
 end, and all of a narrow upload. Nothing is mirrored if a whole repeat is quick, and only slow
-uploads are while others wait for bandwidth.
+uploads are while others wait for bandwidth. On a full link, only a minority of narrow uploads is.
 """
 
 import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from functools import cached_property
 
 from secagg.coordinator.ingest.messages import MirrorRange
 from secagg.protocol.rounds.pacing import (
@@ -45,6 +46,11 @@ _DISK_FRACTION = 0.7
 _NARROW_DISK_FRACTION = 0.85
 """The same for a narrow upload, for which its round waits. Faster uploads of an earlier job would
 otherwise delay it, although their files are deleted long before it has filled its own."""
+_NARROW_MIRROR_DISK_FRACTION = (_DISK_FRACTION + _NARROW_DISK_FRACTION) / 2
+"""The same for its mirror, without which a lost node doubles the longest upload of the round."""
+_MAX_NARROW_SHARE = 1 / 4
+"""Of the sample, for that fraction to apply. Congested nodes make many sites look slow, and all
+those mirrors would add to the congestion."""
 _GUARANTEED_DISK_FRACTION = 0.1
 """Of that space, divided among the open runs. Another job's slow uploads can hold the whole budget
 for longer than a short round lasts."""
@@ -228,9 +234,16 @@ class IngestState:
                 slots.append(upload.slot)
         return slots
 
-    def has_mirror_space(self, byte_count: int) -> bool:
-        """Mirrors are optional, so they leave half of the budget to the sites that come later."""
-        budget = self._predict_budget(math.inf, 1 / 2)
+    @cached_property
+    def _has_few_narrow_uploads(self) -> bool:
+        size = self.run.context.size
+        return sum(map(self.run.upload_format.is_narrow, range(size))) <= _MAX_NARROW_SHARE * size
+
+    def has_mirror_space(self, byte_count: int, is_narrow: bool = False) -> bool:
+        """Mirrors are optional. Unless narrow, they leave half of the budget to later sites."""
+        is_preferred = is_narrow and self._has_few_narrow_uploads
+        fraction = _NARROW_MIRROR_DISK_FRACTION / _DISK_FRACTION if is_preferred else 1 / 2
+        budget = self._predict_budget(math.inf, fraction)
         return self._predict_disk_usage(math.inf) + byte_count <= budget
 
     def _predict_spare_size(self, upload: Upload, rate: int) -> float:
@@ -393,7 +406,7 @@ class IngestState:
     # Mirroring
 
     def plan_mirrors(
-        self, now: float, expected_end: float, *, is_congested: bool
+        self, now: float, expected_end: float, *, is_congested: bool, is_link_full: bool = False
     ) -> list[MirrorRange]:
         """Return the bytes that sites could not send again by `expected_end`, least slack first.
 
@@ -407,6 +420,9 @@ class IngestState:
         repeat_deadline = deadline - settings.liveness_timeout_seconds
         ranges = []
         for upload in self.iterate_uploads(Stage.RECEIVING, *_WHOLE_STAGES):
+            is_narrow = self.run.upload_format.is_narrow(upload.slot)
+            if is_link_full and not (is_narrow and self._has_few_narrow_uploads):
+                continue
             repeat = (upload.size, upload.link.rate)
             repeat_seconds = get_transfer_seconds(repeat)
             is_short = repeat_seconds < settings.liveness_timeout_seconds
@@ -415,7 +431,7 @@ class IngestState:
             ):
                 continue
             end = repeat_deadline if is_short else min(expected_end, repeat_deadline)
-            is_whole = not is_short and self.run.upload_format.is_narrow(upload.slot)
+            is_whole = not is_short and is_narrow
             start = upload.mirrored_size or 0
             slack_seconds = get_slack_seconds(
                 0.0 if is_whole else end - now - settings.heartbeat_seconds,
