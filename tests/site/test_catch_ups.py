@@ -15,6 +15,7 @@ from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import BlobRef, create_blob_ref, decode, encode
 from secagg.site.models import downloads
 from secagg.site.models.download_plan import create_catch_up_step, get_catch_up_timeout, select_plan
+from secagg.site.network.link import Link, LinkState
 from secagg.transport.errors import ErrorCode
 from tests.site.scenario import Scenario
 from tests.site.test_link import STATUS
@@ -175,3 +176,23 @@ def test_idle_site_refreshes_before_a_catch_up_is_out_of_reach(
     assert [
         item for item in versions if downloader.is_refresh_due(create_status(item))
     ] == due_versions
+
+
+@pytest.mark.parametrize(
+    ("download_rate", "upload_rate", "is_expected"),
+    [(250_000, 0, True), (2_500_000, 400_000, False)],
+    ids=["slow_downlink", "congested_uplink"],
+)
+def test_only_a_slow_downlink_refreshes_the_model_of_an_idle_job(
+    download_rate, upload_rate, is_expected
+):
+    status = replace(STATUS, round_seconds=600, model_bytes=80_000_000, upload_bytes=73_000_000)
+    connection, state = SimpleNamespace(status=status, changed=Notifier()), LinkState()
+    state.download.estimator.rate, state.upload.estimator.rate = download_rate, upload_rate
+    state.download.needs_probes = False
+    link, models = Link(connection, None, state), SimpleNamespace(get_held_version=lambda: None)
+    downloader = downloads.Downloader(connection, link, models, None, None)
+    asyncio.run(downloader.start())
+
+    assert link.is_slow
+    assert downloader.should_refresh(status) is is_expected

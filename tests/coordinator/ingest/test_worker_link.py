@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import web
@@ -100,25 +100,25 @@ def test_worker_without_a_core_serves_downloads():
 
 
 @pytest.mark.parametrize(
-    ("rate", "is_sampled", "is_link_full", "has_waiting_upload", "expected_outcome"),
+    ("rate", "is_sampled", "is_link_full", "has_open_uploads", "expected_outcome"),
     [
         pytest.param(FAST_RATE, False, True, True, "busy", id="fast_prefetch"),
+        pytest.param(1_000_000, False, True, True, "busy", id="congested_prefetch"),
         pytest.param(250_000, False, True, True, "started", id="slow_prefetch"),
         pytest.param(0, False, True, True, "started", id="unmeasured_prefetch"),
         pytest.param(FAST_RATE, True, True, True, "started", id="sampled_site"),
         pytest.param(FAST_RATE, False, False, True, "started", id="link_with_capacity"),
-        pytest.param(FAST_RATE, False, True, False, "started", id="no_waiting_upload"),
+        pytest.param(FAST_RATE, False, True, False, "started", id="no_open_uploads"),
     ],
 )
-def test_only_a_fast_prefetch_yields_to_uploads_that_wait_on_a_full_link(
-    monkeypatch, rate, is_sampled, is_link_full, has_waiting_upload, expected_outcome
+def test_only_a_fast_prefetch_yields_to_uploads_on_a_full_link(
+    monkeypatch, rate, is_sampled, is_link_full, has_open_uploads, expected_outcome
 ):
     monkeypatch.setattr(Settings, "liveness_timeout_seconds", 0.01)
 
     async def reserve_download():
         owner = IngestOwner(create_services())
-        queue = Mock(is_waiting_for_bandwidth=has_waiting_upload, is_waiting_for_disk=False)
-        owner._ingests[b"run"] = SimpleNamespace(queue=queue)
+        owner._ingests = {b"run": Mock()} if has_open_uploads else {}
         owner._pause_prefetches(is_link_full=is_link_full)
         model = ModelDownload(site_index=0, size=SIZE, bytes_left=SIZE, is_sampled=is_sampled)
         try:
@@ -154,3 +154,63 @@ def test_sampled_site_on_a_fast_link_precedes_a_prefetch_on_a_slower_one(age_sec
         return [key for key, task in tasks.items() if task.done() and not task.exception()]
 
     assert asyncio.run(list_started_keys()) == ["sampled"]
+
+
+async def list_start_order(downloads):
+    """Each item is a job, the age of its attempt, and `rate` and `is_sampled` of site 0."""
+    services, states, order = create_services(), {}, []
+    services.get_job = lambda job: SimpleNamespace(
+        follower=SimpleNamespace(get_loaded_state=lambda: states[job])
+    )
+    owner = IngestOwner(services)
+    owner._wait_for_pacer = AsyncMock()
+    owner._download_budget.start_transfer = lambda key, *_, **__: order.append(key)
+    owner._download_budget.request_capacity = lambda fraction: False
+    tasks = []
+    for job, age_seconds, rate, is_sampled in downloads:
+        attempt = SimpleNamespace(opened_at=services.links.clock.get_time() - age_seconds)
+        states[job] = SimpleNamespace(current_settings=Settings(), attempt=attempt)
+        services.links.views[job] = SimpleNamespace(next_sample=set() if job == "idle" else {0})
+        model = ModelDownload(site_index=0, size=SIZE, bytes_left=SIZE, is_sampled=is_sampled)
+        call = ReserveDownload(0, SIZE, rate, model=model, job=job)
+        tasks.append(asyncio.create_task(owner._reserve_download(job, call)))
+    await asyncio.sleep(0)
+    order.append("capacity is free")
+    owner._download_budget.request_capacity = lambda fraction: True
+    owner._download_queue.start_transfers()
+    await asyncio.gather(*tasks)
+    return order
+
+
+def test_refresh_for_an_idle_job_waits_on_a_full_link_even_if_it_is_slow(monkeypatch):
+    monkeypatch.setattr(Settings, "liveness_timeout_seconds", 0.01)
+
+    async def reserve_download():
+        owner = IngestOwner(services := create_services())
+        services.links.views["idle"] = SimpleNamespace(next_sample=set())
+        owner._pause_prefetches(is_link_full=True)
+        model = ModelDownload(site_index=0, size=SIZE, bytes_left=SIZE, is_sampled=False)
+        call = ReserveDownload(0, SIZE, 250_000, model=model, job="idle")
+        await owner._reserve_download("key", call)
+
+    with pytest.raises(RequestError, match="more urgent transfers fill the link"):
+        asyncio.run(reserve_download())
+
+
+def test_downloads_of_several_jobs_start_in_the_order_of_their_latest_starts():
+    downloads = [
+        ("idle", 0, 250_000, False),
+        ("prefetching", 500, 1_000_000, False),
+        ("later", 0, 2_500_000, True),
+        ("earlier", 60, FAST_RATE, True),
+        ("slow prefetching", 0, 250_000, False),
+    ]
+
+    assert asyncio.run(list_start_order(downloads)) == [
+        "slow prefetching",
+        "capacity is free",
+        "earlier",
+        "later",
+        "prefetching",
+        "idle",
+    ]

@@ -68,13 +68,6 @@ class _WaitingDownload:
         return report_time - seconds - RATE_VARIATION * self.duration_seconds
 
 
-def is_fast_prefetch(request: ModelDownload, rate: int, window_seconds: float) -> bool:
-    """Whether no attempt waits for the download, and it could also follow its attempt's opening."""
-    if request.is_sampled or not rate:
-        return False
-    return request.bytes_left / rate < _MIN_SLOW_FRACTION * window_seconds
-
-
 class DownloadPacer:
     """Delays the downloads of one job's fast sites, which lowers the node's peak traffic.
 

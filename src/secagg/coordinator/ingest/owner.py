@@ -24,13 +24,14 @@ from secagg.coordinator.ingest import messages
 from secagg.coordinator.ingest.bandwidth import ADJUSTMENT_SECONDS, SAMPLE_SECONDS, BandwidthBudget
 from secagg.coordinator.ingest.corruption import CorruptionHistory
 from secagg.coordinator.ingest.cpu_meter import CpuMeter, get_available_fraction
-from secagg.coordinator.ingest.download_pacer import DownloadPacer, is_fast_prefetch
+from secagg.coordinator.ingest.download_pacer import DownloadPacer
 from secagg.coordinator.ingest.messages import Reply, UploadId
 from secagg.coordinator.ingest.mirroring import read_batch
 from secagg.coordinator.ingest.run_ingest import RunIngest
 from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
 from secagg.coordinator.services import NodeServices, ProcessServices
 from secagg.errors import UnavailableError
+from secagg.protocol.rounds.pacing import is_slow
 from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import decode, encode
@@ -41,7 +42,7 @@ logger = logging.getLogger(__name__)
 _RETAINED_ROUND_COUNT = 2
 """The upload memory returns its pages after this many `round_seconds` without an upload phase."""
 _PREFETCH_PAUSE_SECONDS = 15.0
-"""After uploads last waited on a full link. A pause relieves the link, so it must outlast that."""
+"""After the link was last full during uploads. A pause relieves it, so it must outlast that."""
 
 
 def _get_upload_run(services: NodeServices) -> RunView | None:
@@ -66,7 +67,8 @@ class IngestOwner:
         self._paced_downloads: dict[Hashable, asyncio.Event] = {}
         """The event is set when the pacer lets the download start."""
         self._prefetches_paused_until = -math.inf
-        """In monotonic time."""
+        self._refreshes_paused_until = -math.inf
+        """Both are in monotonic time."""
         self._transfers_changed = Notifier()
         self._corruptions = CorruptionHistory()
         self._link_numbers = itertools.count()
@@ -211,12 +213,14 @@ class IngestOwner:
             self._download_queue.start_transfers()
 
     def _pause_prefetches(self, *, is_link_full: bool) -> None:
-        """Both directions may share a limit, and a queue in either delays the other's ACKs."""
-        queues = (ingest.queue for ingest in self._ingests.values())
-        if is_link_full and any(
-            queue.is_waiting_for_bandwidth or queue.is_waiting_for_disk for queue in queues
-        ):
-            self._prefetches_paused_until = get_monotonic_time() + _PREFETCH_PAUSE_SECONDS
+        """Both directions may share a limit, and a queue in either delays the other's ACKs.
+
+        That also slows the uploads that never wait for the budget, which end their rounds.
+        """
+        if is_link_full:
+            self._refreshes_paused_until = get_monotonic_time() + _PREFETCH_PAUSE_SECONDS
+            if self._ingests:
+                self._prefetches_paused_until = self._refreshes_paused_until
 
     async def _wait_for_ingest(self, run: bytes) -> RunIngest:
         """The sender's view may be ahead of this process's."""
@@ -285,24 +289,35 @@ class IngestOwner:
             logger.exception("cannot answer %s", type(call).__name__)
             return Reply(call.number, error=(ErrorCode.UNAVAILABLE, type(error).__name__))
 
+    def _is_announced(self, call: messages.ReserveDownload) -> bool:
+        """Without a view, every site counts as announced."""
+        view = self._links.views.get(call.job)
+        return view is None or call.model is None or call.model.site_index in view.next_sample
+
     async def _reserve_download(self, key: Hashable, call: messages.ReserveDownload) -> None:
         state = self._services.get_job(call.job).follower.get_loaded_state()
         settings, requested_at = state.current_settings, get_monotonic_time()
         model, seconds_left = call.model, settings.upload_window_seconds
-        can_wait = model is not None and is_fast_prefetch(model, call.rate, seconds_left)
-        if can_wait and (pause_seconds := self._prefetches_paused_until - requested_at) > 0:
+        is_prefetch = model is not None and not model.is_sampled
+        # A congested node makes idle sites measure slow links, so their refreshes are never urgent.
+        is_refresh = is_prefetch and not self._is_announced(call)
+        is_fast = call.rate > 0 and not is_slow(seconds_left, (call.size, call.rate))
+        can_wait = is_refresh or (is_prefetch and is_fast)
+        paused_until = self._refreshes_paused_until if is_refresh else self._prefetches_paused_until
+        if can_wait and (pause_seconds := paused_until - requested_at) > 0:
             await asyncio.sleep(min(pause_seconds, settings.liveness_timeout_seconds))
-            raise RequestError(ErrorCode.BUSY, "uploads of an open attempt are ahead; try again")
+            raise RequestError(ErrorCode.BUSY, "more urgent transfers fill the link; try again")
         await self._wait_for_pacer(key, call, settings.liveness_timeout_seconds)
-        if state.attempt is not None and not can_wait:
+        if state.attempt is not None and not is_prefetch:
             seconds_left -= self._links.clock.get_time() - state.attempt.opened_at
         request = TransferRequest(
             key=key,
             size=call.size,
             rate=call.rate,
             seconds_left=seconds_left,
-            is_background=call.is_background,
-            is_prefetch=model is not None and not model.is_sampled,
+            is_background=call.is_background or is_refresh,
+            is_prefetch=is_prefetch,
+            deadline=self._links.clock.get_time() + seconds_left,
         )
         timeout_seconds = requested_at + settings.liveness_timeout_seconds - get_monotonic_time()
         await self._download_queue.acquire_transfer_slot(request, timeout_seconds)

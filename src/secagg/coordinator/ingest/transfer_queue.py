@@ -41,6 +41,8 @@ class TransferRequest:
     """No round waits for it. It starts last, and leaves a part of the budget to the others."""
     is_prefetch: bool = False
     """Only a later attempt needs it, so it follows those of open attempts, whatever their rates."""
+    deadline: float = 0.0
+    """Of its attempt, on any clock. Only a queue that serves several jobs needs it."""
     phase_started_at: float = -math.inf
     """The monotonic time at which all sites were asked for this transfer at once."""
     reserve_disk: Callable[[], bool] = lambda: True
@@ -72,11 +74,11 @@ class TransferRequest:
 
     @property
     def priority(self) -> tuple[bool, bool, float]:
-        """All transfers have one deadline. An unmeasured link may be the slowest."""
+        """The earliest latest start comes first. An unmeasured link may be the slowest."""
         if self.is_background:
             return True, True, math.inf
-        slack_seconds = get_slack_seconds(0, (self.size, self.rate)) if self.rate else -math.inf
-        return not self.is_urgent, self.is_prefetch, slack_seconds
+        latest_start = get_slack_seconds(self.deadline, (self.size, self.rate))
+        return not self.is_urgent, self.is_prefetch, latest_start if self.rate else -math.inf
 
 
 class TransferQueue:

@@ -105,9 +105,13 @@ class Downloader:
         return 0 <= status.head_version - due_version <= 1
 
     def should_refresh(self, status: Status) -> bool:
-        """Only a complete series of probes can make an idle site download."""
+        """Only a complete series of probes can make an idle site download.
+
+        The uplink is irrelevant, and a congested node lowers its measured rate at many sites.
+        """
         link = self._link
-        return self.is_refresh_due(status) and link.is_slow and not link.download.needs_probes
+        is_slow = link.has_slow_downlink and not link.download.needs_probes
+        return is_slow and self.is_refresh_due(status)
 
     async def fetch_version(self, manifests: Sequence[Manifest]) -> None:
         """Hold the last of `manifests`, which are consecutive and verified."""

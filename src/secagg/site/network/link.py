@@ -522,6 +522,10 @@ class Link:
     def is_slow(self) -> bool:
         return self._is_slow_at(self.download.rate, self.upload.rate)
 
+    @property
+    def has_slow_downlink(self) -> bool:
+        return self._is_slow_at(self.download.rate, 0)
+
     def _is_slow_at(self, download_rate: float, upload_rate: float) -> bool:
         status = self._connection.status
         return status is not None and is_slow(
