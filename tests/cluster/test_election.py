@@ -10,6 +10,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from secagg.administration.authority.ports import allocate_loopback_address
+from secagg.cluster import leader_transfer
 from secagg.cluster.election import ElectingGateway, encode_timeout_now
 from secagg.concurrency import wait_until_cancelled
 from secagg.errors import UnavailableError
@@ -41,6 +42,27 @@ def test_cluster_starts_and_fails_over_before_etcds_own_timeout(
         with contextlib.suppress(ConflictError):  # A second copy conflicts with the first.
             follower.call_store(lambda store: store.compare_and_swap("key", 0, b"value"))
 
+        assert other.call_store(lambda store: store.get("key")).value == b"value"
+
+
+def test_replica_with_slow_commits_takes_etcds_leadership(tmp_path, monkeypatch):
+    monkeypatch.setattr(leader_transfer, "_MIN_COMMIT_SECONDS", 0.0)
+
+    async def commit_until_leading(store):
+        revision = 0
+        async with asyncio.timeout(30):
+            while (status := await store._gateway.get_status(10.0)).leader != status.member_id:
+                with contextlib.suppress(ConflictError):  # A second copy conflicts with the first.
+                    await store.compare_and_swap("key", revision, b"value")
+                revision = (await store.get("key")).revision
+
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(*replicas, preamble=LONGEST_TIMEOUT_PREAMBLE)
+        _, follower, other = sort_leader_first(replicas)
+
+        follower.call_store(commit_until_leading)
+
+        assert sort_leader_first(replicas)[0] is follower
         assert other.call_store(lambda store: store.get("key")).value == b"value"
 
 

@@ -1,7 +1,7 @@
 """The store that a replica's processes use."""
 
-from secagg.cluster.election import ElectingGateway
 from secagg.cluster.etcd_process import create_local_gateway_context, runs_etcd_member
+from secagg.cluster.leader_transfer import CommittingGateway
 from secagg.configuration import NodeDirectory
 from secagg.errors import ConfigurationError
 from secagg.storage.etcd_store import EtcdStore
@@ -14,5 +14,5 @@ def open_local_store(directory: NodeDirectory) -> Store:
     if not config.is_replica:
         raise ConfigurationError(f"node {config.name} is an aggregator and has no local store")
     if runs_etcd_member(config):
-        return EtcdStore(ElectingGateway(config, create_local_gateway_context(directory)))
+        return EtcdStore(CommittingGateway(config, create_local_gateway_context(directory)))
     return MemoryStore()
