@@ -63,7 +63,7 @@ async def stall_requests(request, handler):
 
 
 @contextlib.asynccontextmanager
-async def start_replicas(path, middlewares_by_index=None, distances=None):
+async def start_replicas(path, middlewares_by_index=None, distances=None, leader_name=None):
     """Yield the first replica's replicator, and the stores of all three."""
     federation = create_small_federation(path / "federation")
     stores = [BlobStore(path / str(index)) for index in range(3)]
@@ -79,6 +79,7 @@ async def start_replicas(path, middlewares_by_index=None, distances=None):
                 majority_size=len(stores) // 2 + 1,
                 distances=distances or Distances(),
                 linked_nodes=(),
+                leader_name=leader_name,
                 get_worker_endpoint=lambda endpoint: endpoint,
                 get_core_endpoint=lambda endpoint: endpoint,
             )

@@ -9,6 +9,7 @@ import pytest
 import safetensors.numpy
 from aiohttp import web
 
+from secagg.coordinator import replication
 from secagg.coordinator.blob_pull import PULL_PATH, announce_pull
 from secagg.coordinator.blob_stream import BlobStream
 from secagg.coordinator.distances import MAX_PULL_STREAM_COUNT, MAX_STREAM_COUNT, Distances
@@ -18,7 +19,12 @@ from secagg.protocol.vector.delta import create_delta, encode_block, encode_delt
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import create_blob_ref
 from secagg.storage.blobs import BlobWriter
-from tests.coordinator.test_blob_streams import ATTEMPT, refuse_requests, start_replicas
+from tests.coordinator.test_blob_streams import (
+    ATTEMPT,
+    refuse_requests,
+    stall_requests,
+    start_replicas,
+)
 from tests.support.corruption import CORRUPTIONS
 from tests.support.polling import wait_until
 
@@ -243,6 +249,66 @@ def test_checkpoint_reaches_only_the_nearest_replica_by_a_pull(tmp_path):
         assert counts == {("POST", PULL_PATH): 1}
 
     asyncio.run(check())
+
+
+def test_leader_sends_its_last_sum_to_all_replicas_at_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(replication, "_HEDGE_SECONDS", 3600.0)
+
+    async def check():
+        async with start_replicas(tmp_path, {1: [stall_requests]}, DISTANCES, "0") as (
+            replicator,
+            stores,
+        ):
+            await replicator.store_sum_on_majority(
+                MODEL_BLOB, memoryview(MODEL), None, is_last=True
+            )
+            assert [store.has_blob(MODEL_BLOB) for store in stores] == [True, False, True]
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize("stalled_part", [None, "disk", "leader"])
+def test_follower_hedges_its_last_sum_only_after_a_stall(tmp_path, monkeypatch, stalled_part):
+    """The test advances the clock, so that the copy to the leader takes many hedge delays."""
+    clock, target_names = SimpleNamespace(now=0.0), []
+    monkeypatch.setattr(replication, "get_monotonic_time", lambda: clock.now)
+    monkeypatch.setattr(replication, "_HEDGE_SECONDS", 0.0)
+
+    async def request_pull(replicator, replica, stream, **options):
+        target_names.append(replica.name)
+        for _ in range(10):
+            clock.now += 1.0
+            if stalled_part != "leader":
+                replicator._pull_progress_times[replica.name] = clock.now
+            await asyncio.sleep(0.02)
+        return True
+
+    async def write_locally():
+        await asyncio.sleep(3600 if stalled_part == "disk" else 0.001)
+
+    async def check():
+        async with start_replicas(tmp_path, None, DISTANCES, "1") as (replicator, _):
+            replicator._start_once(MODEL_BLOB, write_locally)
+            await replicator.store_sum_on_majority(
+                MODEL_BLOB, memoryview(MODEL), None, is_last=True
+            )
+
+    monkeypatch.setattr(replication.BlobReplicator, "_request_pull", request_pull)
+    asyncio.run(check())
+
+    assert target_names == (["1", "2"] if stalled_part else ["1"])
+
+
+def test_distant_replica_mirrors_to_the_target_of_its_checkpoints():
+    replicas = [SimpleNamespace(name=name) for name in "abc"]
+    peers = Peers(SimpleNamespace(name="a", replicas=replicas, is_replica=True), None)
+    peers.linked_nodes, peers.leader_name = replicas, "c"
+    assert [node.name for node in peers.list_other_nodes()] == ["b", "c"]
+
+    peers.distances = create_distances({"b": 0.08, "c": 0.07})
+    for name in "abc":
+        peers.leader_name = name
+        assert peers.list_other_nodes() == peers.list_replicas()[1:]
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,9 @@
 """A distant replica downloads a blob from its sender's memory, instead of receiving one stream.
 
 One process thus gets all connections of the transfer, and hashes the bytes before it writes them.
-It rebuilds a model from its delta if it has an intact base. Either way, it confirms only after the
-verified files are durable, so a pull counts toward a majority exactly as a received copy does.
+It rebuilds a model from its delta if it has an intact base, and a checkpoint's sum from a patch if
+it has the mirrors. Either way, it confirms only after the verified files are durable, so a pull
+counts toward a majority exactly as a received copy does.
 
 If a pull fails, the sender pushes the blobs instead, on one connection each. Checkpoints go to the
 leader and then to the nearest replicas, and a version goes to all distant replicas at once.
@@ -14,16 +15,22 @@ import functools
 import logging
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from typing import Annotated
+from typing import Annotated, NamedTuple, Protocol
 
 import msgspec
 
-from secagg.concurrency import get_monotonic_time, run_in_thread_to_completion
+from secagg.concurrency import (
+    get_monotonic_time,
+    run_in_thread_to_completion,
+    run_until_first_returns,
+    wait_for_event,
+    wait_until_cancelled,
+)
 from secagg.coordinator.blob_offers import get_offer_path
 from secagg.coordinator.distances import MAX_PULL_STREAM_COUNT
 from secagg.coordinator.model_rebuild import ModelRebuilder
 from secagg.coordinator.range_download import iterate_ranges
-from secagg.errors import ProtocolError
+from secagg.errors import ProtocolError, SecaggError
 from secagg.protocol.messages import Endpoint
 from secagg.protocol.wire import DIGEST_BYTES, BlobRef, BytesLike, Document, decode
 from secagg.storage.blobs import BlobStore
@@ -39,6 +46,9 @@ _PULL_LOCK = BlobRef(attempt=0, digest=bytes(DIGEST_BYTES), size=0)
 """No blob has this digest. Its lock tells the node's other processes that a pull is running."""
 _MAX_REPAIR_PAUSE_SECONDS = 10.0
 _POLL_SECONDS = 0.1
+_REBUILD_SECONDS = 0.5
+_REBUILD_BYTES_PER_SECOND = 1e9
+"""A slower rebuild, as from mirrors that have left the page cache, competes with a download."""
 
 
 class DerivedModel(Document, frozen=True):
@@ -59,6 +69,37 @@ class VersionSummary(Document, frozen=True):
     frames_size: int
 
 
+class UploadRemainder(NamedTuple):
+    """The mirror has the bytes before `start`. Those from `stop` to the vector's end are zeros."""
+
+    slot: int
+    start: int
+    stop: int
+
+
+class DerivedSum(Document, frozen=True):
+    """A checkpoint's sum, as `previous` plus some uploads."""
+
+    run: bytes
+    previous: BlobRef | None
+    remainders: tuple[UploadRemainder, ...]
+    patch_size: int
+    patch_offer_id: int = 0
+
+
+class SumPatch(NamedTuple):
+    derived: DerivedSum
+    data: bytes
+    """The bytes of each remainder, followed by the ending of its upload."""
+
+
+class SumBuilder(Protocol):
+    async def has_inputs(self, derived: DerivedSum) -> bool: ...
+
+    async def build_sum(self, derived: DerivedSum, patch: bytes) -> memoryview:
+        """The caller must verify the result."""
+
+
 class Pull(Document, frozen=True):
     source_name: str
     stream_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PULL_STREAM_COUNT)]
@@ -67,6 +108,8 @@ class Pull(Document, frozen=True):
     blob: BlobRef | None = None
     model: DerivedModel | None = None
     """Exactly one of the two is set."""
+    derived_sum: DerivedSum | None = None
+    """Another way to obtain `blob`."""
 
 
 def announce_pull(store: BlobStore) -> contextlib.AbstractAsyncContextManager[None]:
@@ -121,13 +164,18 @@ class PullReceiver:
     pull: Pull
     report_progress: Callable[[], Awaitable[None]]
     timeout_seconds: float
+    sum_builder: SumBuilder | None
 
     async def store_blobs(self) -> None:
         if self.pull.model is not None:
             await self._store_version(self.pull.model)
         elif (blob := self.pull.blob) is not None:
             async with self.store.lock_blob(blob, timeout_seconds=0):
-                await self._download_blob(blob)
+                derived, builder = self.pull.derived_sum, self.sum_builder
+                if derived and builder and await builder.has_inputs(derived):
+                    await self._store_sum(blob, derived, builder)
+                else:
+                    await self._download_blob(blob)
         else:
             raise ProtocolError("a pull needs blob or model")
 
@@ -150,6 +198,30 @@ class PullReceiver:
     async def _download_blob(self, blob: BlobRef) -> None:
         async with contextlib.aclosing(self._iterate_offer(self.pull.offer_id, blob.size)) as items:
             await write_batches(self.store, blob.attempt, blob.digest, items)
+
+    async def _store_sum(self, blob: BlobRef, derived: DerivedSum, builder: SumBuilder) -> None:
+        batches = self._iterate_offer(derived.patch_offer_id, derived.patch_size)
+        async with contextlib.aclosing(batches):
+            patch = b"".join([piece async for batch in batches for piece in batch])
+        has_failed = asyncio.Event()
+
+        async def iterate_result() -> AsyncIterator[list[BytesLike]]:
+            yield [await builder.build_sum(derived, patch)]
+
+        async def rebuild_sum() -> None:
+            try:
+                await write_batches(self.store, blob.attempt, blob.digest, iterate_result())
+            except (SecaggError, OSError) as error:
+                logger.warning("downloading the whole sum of attempt %d: %s", blob.attempt, error)
+                has_failed.set()
+                await wait_until_cancelled()
+
+        async def download_after_delay() -> None:
+            size = (len(derived.remainders) + 2) * blob.size
+            await wait_for_event(has_failed, _REBUILD_SECONDS + size / _REBUILD_BYTES_PER_SECOND)
+            await self._download_blob(blob)
+
+        await run_until_first_returns(rebuild_sum(), download_after_delay())
 
     async def _store_version(self, model: DerivedModel) -> None:
         async with contextlib.AsyncExitStack() as locks, contextlib.AsyncExitStack() as stack:

@@ -69,3 +69,10 @@ class BlobStream:
         async for batch in self.iterate_batches():
             await asyncio.to_thread(list, map(hasher.update, batch))
         return BlobRef(self.attempt, hasher.digest(), self.size)
+
+
+def wrap_bytes(attempt: int, data: BytesLike) -> BlobStream:
+    """Return the complete stream of `data`, which must never change."""
+    stream = BlobStream(attempt, data)
+    stream.mark_complete()
+    return stream

@@ -101,9 +101,14 @@ class Peers:
         )
 
     def list_other_nodes(self) -> list[NodeAddress]:
-        """Return the connected nodes in cyclic name order, starting after this one; slow last."""
-        name = self.config.name
+        """Return the connected nodes in cyclic name order, starting after this one; slow last.
+
+        For a replica with distant peers, the leader comes first, and then the nearest. The first
+        one gets the mirrors, from which it can rebuild this node's checkpoints.
+        """
+        name, get_seconds = self.config.name, self.distances.get_round_trip_seconds
         others = [node for node in self.connected_nodes if node.name != name]
-        return sorted(
-            others, key=lambda node: (self.count_slow_votes(node.name), node.name < name, node.name)
-        )
+        others.sort(key=lambda node: (node.name < name, node.name))
+        if any(get_seconds(node.name) for node in others) and self.config.is_replica:
+            others.sort(key=lambda node: (node.name != self.leader_name, get_seconds(node.name)))
+        return sorted(others, key=lambda node: self.count_slow_votes(node.name))

@@ -22,22 +22,26 @@ from weakref import WeakValueDictionary
 
 import aiohttp
 import numpy as np
+from msgspec.structs import replace
 
-from secagg.concurrency import retry_until_available
+from secagg.concurrency import get_monotonic_time, retry_until_available
 from secagg.configuration import NodeAddress
 from secagg.coordinator.blob_offers import BlobOffers
 from secagg.coordinator.blob_pull import (
     PULL_PATH,
     STORED_MARKER,
     DerivedModel,
+    DerivedSum,
     Pull,
     PullReceiver,
+    SumBuilder,
+    SumPatch,
     VersionSummary,
     announce_pull,
     wait_for_pulls,
     write_batches,
 )
-from secagg.coordinator.blob_stream import BlobStream
+from secagg.coordinator.blob_stream import BlobStream, wrap_bytes
 from secagg.coordinator.model_rebuild import frame_chunks
 from secagg.coordinator.peers import Peers
 from secagg.coordinator.range_download import RANGE_BYTES, iterate_ranges
@@ -106,6 +110,8 @@ class BlobReplicator:
         self._background_tasks: list[asyncio.Task[None]] = []
         """The oldest first."""
         self._replications: dict[BlobRef, asyncio.Task[None]] = {}
+        self._pull_progress_times: dict[str, float] = {}
+        """By replica name."""
 
     def select_job(self, job: str, directory: Path) -> "BlobReplicator":
         """Return the replicator of `job`, whose blobs are in `directory` on every node."""
@@ -257,7 +263,9 @@ class BlobReplicator:
             bodies.append(body)
 
         loads = itertools.chain([load()], map(fetch, self._list_other_replicas()))
-        await self._run_hedged(blob, loads, 1, transfer_count=_SHARED_TRANSFER_COUNT)
+        await self._run_hedged(
+            blob, loads, 1, hedge_seconds=self._get_hedge_seconds(blob, _SHARED_TRANSFER_COUNT)
+        )
         return memoryview(bodies[0])
 
     async def fetch_batch(self, blobs: list[BlobRef]) -> list[BlobRef]:
@@ -382,6 +390,37 @@ class BlobReplicator:
             data = (await asyncio.to_thread(np.frombuffer(data, np.uint8).copy)).data
         copies = (self._store(replica, blob, data) for replica in self._peers.list_replicas())
         await self._run_hedged(blob, copies, self._peers.majority_size, run_all=copy_to_all)
+
+    async def store_sum_on_majority(
+        self, blob: BlobRef, data: memoryview, patch: SumPatch | None, *, is_last: bool
+    ) -> None:
+        """Like `store_on_majority` for a checkpoint's read-only sum, if the peers are distant.
+
+        The version waits for a sum that `is_last`. Without a patch, a leader sends it to all
+        replicas at once, since any may be slow. Another node must send it to the leader anyway, and
+        a second copy would divide its link. So it starts one only if its disk or the leader stalls.
+        """
+        peers, replicas = self._peers, self._peers.list_replicas()
+        copies = (self._store(replica, blob, data, patch) for replica in replicas)
+        if not is_last or blob.size <= RANGE_BYTES:
+            return await self._run_hedged(blob, copies, peers.majority_size)
+        started_at, is_leader = get_monotonic_time(), peers.leader_name == peers.config.name
+
+        def should_hedge() -> bool:
+            if is_leader or blob in self._shared_tasks or peers.list_replicas() != replicas:
+                return True
+            first_name = self._list_other_replicas()[0].name
+            progressed_at = max(started_at, self._pull_progress_times.get(first_name, started_at))
+            return get_monotonic_time() >= progressed_at + self._get_hedge_seconds(blob, 1)
+
+        await self._run_hedged(
+            blob,
+            copies,
+            peers.majority_size,
+            is_parallel=is_leader and patch is None,
+            hedge_seconds=_HEDGE_SECONDS + blob.size / _HEDGE_BYTES_PER_SECOND,
+            should_hedge=should_hedge,
+        )
 
     async def _stream_to_majority(self, blob: BlobRef) -> None:
         """Copy the local file in constant memory. Repair brings it to the remaining replicas."""
@@ -535,24 +574,29 @@ class BlobReplicator:
         *,
         blob: BlobRef | None = None,
         model: DerivedModel | None = None,
+        derived_sum: DerivedSum | None = None,
     ) -> bool:
         """Make `replica` download `stream`. Return whether it is durable there."""
         peers, last_chunk = self._peers, b""
         stream_count = peers.distances.get_pull_stream_count(replica.name)
+        compared_blob = None if derived_sum else blob  # A rebuild does not measure the path.
         try:
             with (
                 self.offers.offer_stream(stream) as offer_id,
-                self.progress.track_transfer(replica.name, stream, blob=blob) as transfer,
+                self.progress.track_transfer(replica.name, stream, blob=compared_blob) as transfer,
             ):
                 async with self.client.open_response(
                     peers.get_worker_endpoint(replica),
                     "POST",
                     PULL_PATH,
-                    body=encode(Pull(peers.config.name, stream_count, offer_id, blob, model)),
+                    body=encode(
+                        Pull(peers.config.name, stream_count, offer_id, blob, model, derived_sum)
+                    ),
                     timeout_seconds=_STALL_SECONDS,
                 ) as response:
                     async for chunk in response.content.iter_any():
                         last_chunk, transfer.has_progress = chunk, True
+                        self._pull_progress_times[replica.name] = get_monotonic_time()
                 if not last_chunk.endswith(STORED_MARKER):
                     transfer.blob = None  # The duration of a failure is no reference.
         except _TRANSFER_ERRORS as error:
@@ -561,7 +605,12 @@ class BlobReplicator:
             )
         return last_chunk.endswith(STORED_MARKER)
 
-    async def pull_blob(self, pull: Pull, report_progress: Callable[[], Awaitable[None]]) -> None:
+    async def pull_blob(
+        self,
+        pull: Pull,
+        report_progress: Callable[[], Awaitable[None]],
+        sum_builder: SumBuilder | None,
+    ) -> None:
         """Return only after the blobs of `pull` are durable on the local disk."""
         nodes = (*self._peers.list_replicas(), *self._peers.linked_nodes)
         if (
@@ -572,7 +621,9 @@ class BlobReplicator:
         # A version's delta follows the last checkpoint within seconds, and saves the handshakes.
         client, endpoint = self._peers.client, self._peers.get_core_endpoint(source)
         client.retain_connections(endpoint, pull.stream_count)
-        receiver = PullReceiver(self.local, client, endpoint, pull, report_progress, _STALL_SECONDS)
+        receiver = PullReceiver(
+            self.local, client, endpoint, pull, report_progress, _STALL_SECONDS, sum_builder
+        )
         async with announce_pull(self.federation_blobs.local):
             await receiver.store_blobs()
 
@@ -590,17 +641,23 @@ class BlobReplicator:
         body = await self._send_body(replica, "POST", path, {}, stream.iterate_chunks())
         return decode(body, BlobRef)
 
-    async def _store(self, replica: NodeAddress, blob: BlobRef, data: BytesLike) -> None:
+    async def _store(
+        self, replica: NodeAddress, blob: BlobRef, data: BytesLike, patch: SumPatch | None = None
+    ) -> None:
         if replica.name == self._peers.config.name:
             local_copy = self._start_once(
                 blob, lambda: asyncio.to_thread(self.local.write_known_blob, blob, data)
             )
             return await asyncio.shield(local_copy)
         if blob.size > RANGE_BYTES and self._peers.distances.is_distant(replica.name):
-            stream = BlobStream(blob.attempt, data)
-            stream.mark_complete()
-            if await self._request_pull(replica, stream, blob=blob):
-                return
+            with contextlib.ExitStack() as stack:
+                derived = None
+                if patch is not None:
+                    offer = self.offers.offer_stream(wrap_bytes(blob.attempt, patch.data))
+                    derived = replace(patch.derived, patch_offer_id=stack.enter_context(offer))
+                stream = wrap_bytes(blob.attempt, data)
+                if await self._request_pull(replica, stream, blob=blob, derived_sum=derived):
+                    return
         await self._send_blob(replica, blob, data)
 
     async def _send_blob(self, replica: NodeAddress, blob: BlobRef, body: Body) -> None:
@@ -636,14 +693,14 @@ class BlobReplicator:
         *,
         run_all: bool = False,
         is_parallel: bool = False,
-        transfer_count: int = 1,
+        hedge_seconds: float | None = None,
         should_hedge: Callable[[], bool] = lambda: True,
     ) -> None:
-        """Start the next operation whenever one fails, or `transfer_count` transfers would end."""
+        """Start the next operation whenever one fails, or by default when one should have ended."""
         running: set[asyncio.Task[None]] = set()
         errors: list[str] = []
         disk_error: OSError | None = None
-        hedge_seconds = self._get_hedge_seconds(blob, transfer_count)
+        hedge_seconds = hedge_seconds or self._get_hedge_seconds(blob, 1)
 
         # Large copies share this process's core, so those that a commit waits for go first.
         is_parallel |= run_all and blob.size <= _MAX_PARALLEL_BYTES

@@ -53,6 +53,7 @@ class Node:
             ),
             peers=SimpleNamespace(
                 client=self,
+                leader_name=None,
                 distances=self.distances,
                 list_other_nodes=lambda: self.other_nodes,
                 get_core_endpoint=lambda node: node,

@@ -6,20 +6,26 @@ upload's file is kept until its slot closes.
 """
 
 import asyncio
+import contextlib
 import logging
 import secrets
 from collections.abc import Callable
 from typing import NoReturn
 
 from secagg.concurrency import Notifier, retry_until_available
+from secagg.coordinator.blob_pull import SumPatch
 from secagg.coordinator.ingest.checkpoints import CheckpointDraft, commit_checkpoint
 from secagg.coordinator.ingest.state import IngestState, Upload
+from secagg.coordinator.ingest.sum_patch import create_sum_patch, find_omitted_offset
 from secagg.coordinator.services import NodeServices
 from secagg.protocol.rounds.state import Checkpoint
 from secagg.protocol.vector.summation import PartialSum, is_upload_intact
 from secagg.transport.errors import RequestError
 
 logger = logging.getLogger(__name__)
+
+_PATCH_TIMEOUT_SECONDS = 1.0
+"""A patch is read from the disk, whereas the sum is in memory."""
 
 
 class Accumulator:
@@ -125,6 +131,8 @@ class Accumulator:
                         return None
                 elif (bundle := self._sum.add_upload(slot, file.read)) is not None:
                     self._bundles[slot] = bundle
+                    with contextlib.suppress(OSError):  # The addition has succeeded.
+                        upload.omitted_offset = find_omitted_offset(self._format, self._files, slot)
                     return None
             if (size := self._files.get_size(slot)) < upload.size:
                 return size
@@ -149,6 +157,7 @@ class Accumulator:
         state = self._state
         state.begin_checkpoint(is_replaceable=not is_last and self._services.blobs.is_peer_distant)
         partial_sum = await asyncio.to_thread(self._sum.pack)
+        patch = await self._create_patch() if self._services.blobs.is_peer_distant else None
         draft = CheckpointDraft(
             run=state.run,
             source=self._source,
@@ -157,8 +166,22 @@ class Accumulator:
             new_slots=state.pending_slots,
             partial_sum=partial_sum,
             bundles=self._bundles,
+            patch=patch,
+            is_last=is_last,
         )
         self._committing = asyncio.create_task(
             commit_checkpoint(self._services, draft, state.begin_submission)
         )
         self._committing.add_done_callback(lambda _: self._changed.notify())
+
+    async def _create_patch(self) -> SumPatch | None:
+        state = self._state
+        uploads = [state.get_upload(slot) for slot in state.pending_slots]
+        sizes = {item.slot: (item.mirrored_size or 0, item.omitted_offset) for item in uploads}
+        previous = self._committed.partial_sum if self._committed else None
+        with contextlib.suppress(OSError):  # It includes TimeoutError.
+            async with asyncio.timeout(_PATCH_TIMEOUT_SECONDS):
+                return await asyncio.to_thread(
+                    create_sum_patch, state.run, self._files, previous, sizes
+                )
+        return None

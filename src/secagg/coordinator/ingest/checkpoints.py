@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from secagg.concurrency import retry_until_available, run_until_first_returns
+from secagg.coordinator.blob_pull import SumPatch
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
 from secagg.protocol.rounds.state import Checkpoint, ShareTableRef
@@ -50,6 +51,9 @@ class CheckpointDraft:
     partial_sum: memoryview
     bundles: Mapping[int, bytes]
     """By position, for every member."""
+    patch: SumPatch | None = None
+    is_last: bool = False
+    """Whether every awaited upload was on a node when the checkpoint began."""
 
 
 async def commit_checkpoint(
@@ -69,9 +73,13 @@ async def _replicate_draft(services: NodeServices, draft: CheckpointDraft) -> Ch
     run, previous = draft.run, draft.previous
     size = run.context.size
 
-    async def store_blob(data: memoryview, *, copy_to_all: bool) -> BlobRef:
+    async def store_sum(data: memoryview) -> BlobRef:
+        blobs = services.blobs
         blob = await asyncio.to_thread(create_blob_ref, run.attempt.number, data)
-        await services.blobs.store_on_majority(blob, data, copy_to_all=copy_to_all)
+        if blobs.is_peer_distant:
+            await blobs.store_sum_on_majority(blob, data, draft.patch, is_last=draft.is_last)
+        else:
+            await blobs.store_on_majority(blob, data, copy_to_all=False)
         return blob
 
     async def store_share_table() -> Sequence[ShareTableRef]:
@@ -79,12 +87,11 @@ async def _replicate_draft(services: NodeServices, draft: CheckpointDraft) -> Ch
         kept_tables, positions = plan_share_table(tables, draft.new_slots, size)
         bundles = [draft.bundles[position] for position in positions]
         table = await asyncio.to_thread(encode_share_table, bundles)
-        blob = await store_blob(table.toreadonly(), copy_to_all=True)
+        blob = await asyncio.to_thread(create_blob_ref, run.attempt.number, table)
+        await services.blobs.store_on_majority(blob, table.toreadonly(), copy_to_all=True)
         return [*kept_tables, ShareTableRef(pack_positions(positions, size), blob)]
 
-    tables, sum_blob = await asyncio.gather(
-        store_share_table(), store_blob(draft.partial_sum, copy_to_all=False)
-    )
+    tables, sum_blob = await asyncio.gather(store_share_table(), store_sum(draft.partial_sum))
     old_slots = run.context.list_positions(previous.members) if previous else []
     return Checkpoint(
         source=draft.source,

@@ -16,7 +16,7 @@ from aiohttp import StreamReader
 from secagg.concurrency import get_monotonic_time, run_until_first_returns
 from secagg.configuration import NodeAddress
 from secagg.coordinator.ingest.messages import MIRRORS_PATH, MirrorBatch, MirrorRange
-from secagg.coordinator.ingest.state import IngestState
+from secagg.coordinator.ingest.state import IngestState, get_stall_seconds
 from secagg.coordinator.range_download import RANGE_BYTES
 from secagg.coordinator.services import NodeServices
 from secagg.errors import ProtocolError, SecaggError, UnavailableError
@@ -73,14 +73,25 @@ class Mirroring:
         async def wait_for_new_target() -> None:
             await follower.changed.wait_until(lambda: self._select_target() != self._target)
 
+        is_distant_leader = False
         while True:
             next_time = get_monotonic_time() + settings.heartbeat_seconds
             if (target := self._select_target()) != self._target:
                 self._target = target
                 self._state.forget_mirrors()
+                should_pause = is_distant_leader
+                is_distant_leader = self._is_target_distant_leader()
+                if should_pause:
+                    # All followers would repeat their mirrors while the leader's sites recover.
+                    await asyncio.sleep(get_stall_seconds(self._state.run))
+                    continue
             if target is not None and self._plan_ranges():
                 await run_until_first_returns(self._update_mirrors(target), wait_for_new_target())
             await asyncio.sleep(next_time - get_monotonic_time())
+
+    def _is_target_distant_leader(self) -> bool:
+        peers, name = self._services.peers, self._target.name if self._target else ""
+        return peers.distances.is_distant(name) and name == peers.leader_name
 
     async def _update_mirrors(self, target: NodeAddress) -> None:
         """A target with little space accepts only the narrow uploads, so they have own batches."""

@@ -91,6 +91,8 @@ class Upload:
     staged_size: int = 0
     mirrored_size: int | None = None
     """None until the mirror node has told it."""
+    omitted_offset: int | None = None
+    """Where the zeros of an added upload's omitted slices begin. No mirror needs them."""
     is_in_memory: bool = False
     is_verified: bool = False
     corruption_count: int = 0
@@ -438,7 +440,8 @@ class IngestState:
                 (upload.size - start, upload.link.rate),
             )
             stop = start + math.ceil(-slack_seconds * upload.link.rate)
-            if (stop := min(stop, upload.staged_size, upload.size - 1)) > start:
+            max_size = upload.omitted_offset or upload.size - 1
+            if (stop := min(stop, upload.staged_size, max_size)) > start:
                 stop = start if upload.mirrored_size is None else stop
                 ranges.append((slack_seconds, MirrorRange(upload.slot, start, stop)))
         return [item for _, item in sorted(ranges)]

@@ -8,7 +8,7 @@ from aiohttp import web
 from secagg.cluster.receipts import HeadReceipts, is_single_replica
 from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.archive.reader import ArchiveReader
-from secagg.coordinator.blob_pull import PROGRESS_MARKER, PULL_PATH, STORED_MARKER, Pull
+from secagg.coordinator.blob_pull import PROGRESS_MARKER, PULL_PATH, STORED_MARKER, Pull, SumBuilder
 from secagg.coordinator.http import (
     create_response,
     get_content_length,
@@ -20,6 +20,7 @@ from secagg.coordinator.http import (
 )
 from secagg.coordinator.ingest.client import IngestClient
 from secagg.coordinator.ingest.mirror_recovery import MirrorRecovery
+from secagg.coordinator.ingest.sum_patch import MirroredSums
 from secagg.coordinator.job_routes import add_job_paths, list_job_routes, require_job
 from secagg.coordinator.probes import create_probe_route
 from secagg.coordinator.replication import BlobReplicator
@@ -45,7 +46,9 @@ def _parse_attempt(request: web.Request) -> int:
     return parse_integer(request, "attempt", maximum=MAX_ATTEMPT)
 
 
-def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
+def list_blob_routes(
+    blobs: BlobReplicator, sum_builder: SumBuilder | None = None
+) -> list[web.RouteDef]:
     async def send_local_blob(request: web.Request) -> web.StreamResponse:
         attempt, digest = _parse_attempt(request), parse_digest(request, "digest")
         if "verify" in request.query:
@@ -70,9 +73,9 @@ def list_blob_routes(blobs: BlobReplicator) -> list[web.RouteDef]:
         return create_response(await blobs.receive_blob(attempt, None, request.content))
 
     async def pull_blob(request: web.Request) -> web.StreamResponse:
-        pull, response = decode(await read_body(request, 2**10), Pull), web.StreamResponse()
+        pull, response = decode(await read_body(request, 2**12), Pull), web.StreamResponse()
         await response.prepare(request)
-        await blobs.pull_blob(pull, lambda: response.write(PROGRESS_MARKER))
+        await blobs.pull_blob(pull, lambda: response.write(PROGRESS_MARKER), sum_builder)
         await response.write(STORED_MARKER)
         return response
 
@@ -108,7 +111,7 @@ async def run_worker(services: ProcessServices) -> None:
     def list_peer_routes(job: str) -> list[web.RouteDef]:
         job_services = services.get_job(job)
         return [
-            *list_blob_routes(job_services.blobs),
+            *list_blob_routes(job_services.blobs, MirroredSums(job_services)),
             *MirrorRecovery(job_services).list_routes(),
             *ArchiveReader(job_services).list_peer_routes(),
         ]

@@ -18,7 +18,7 @@ from secagg.protocol.wire import BytesLike
 
 BlockMapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 """`map`, or `Executor.map`: blocks are independent, and the kernel releases the GIL."""
-ByteReader = Callable[[int], bytes]
+ByteReader = Callable[[int], BytesLike]
 """Returns the given number of an upload's next bytes, or fewer at its end."""
 
 
@@ -47,7 +47,7 @@ def _read_upload(
         for item in ranges:
             use_range(item, block[item.byte_offset - offset : item.end_offset - offset])
     size = upload_format.get_upload_size(position) - upload_format.get_vector_size(position)
-    hasher.update(ending := read_bytes(size - UPLOAD_DIGEST_BYTES))
+    hasher.update(ending := bytes(read_bytes(size - UPLOAD_DIGEST_BYTES)))
     return ending if hasher.digest() == read_bytes(UPLOAD_DIGEST_BYTES) else None
 
 
