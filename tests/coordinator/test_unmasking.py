@@ -76,3 +76,15 @@ def test_only_the_uploaded_ranges_are_unmasked(seed):
 
     assert np.array_equal(words, expected[word_offset:][:WORD_COUNT])
     assert block_indexes == list(range(7))
+
+
+def test_silent_peer_delays_no_earlier_block_until_the_end():
+    block_indexes = []
+    queue = PieceQueue(np.zeros(WORD_COUNT, np.uint32), SEEDS, block_indexes.append)
+
+    assert queue.delegate_range(2, BLOCK_VALUES) == (2 * BLOCK_VALUES, 3 * BLOCK_VALUES)
+    assert queue.delegate_range(1, 4 * BLOCK_VALUES) == (BLOCK_VALUES, 2 * BLOCK_VALUES)
+    assert queue.delegate_range(7) is None
+    queue.process_locally()
+
+    assert block_indexes == list(range(7))

@@ -4,6 +4,7 @@ import asyncio
 import bisect
 import contextlib
 import itertools
+import math
 import threading
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
@@ -36,6 +37,11 @@ _WORDS_PER_REQUEST = 2**19
 _MAX_DELEGATED_PIECE_WORDS = _WORDS_PER_REQUEST // 16
 """A peer divides each request into at least 16 pieces for its threads."""
 _REQUESTS_PER_NODE = 2
+_WORDS_PER_DISTANT_REQUEST = 2**17
+"""Slow start and loss limit each connection, so a distant node gets many small requests."""
+_FIRST_LOOKAHEAD_FRACTION = 0.2
+_LOOKAHEAD_FACTOR = 1.25
+"""A range starts beyond the pieces that were completed during the connection's last request."""
 _MIN_DISTRIBUTED_MASK_BYTES = 8 * 2**30
 _EXCHANGES_PER_REQUEST = 400
 _MAX_SEED_REQUEST_COUNT = 48
@@ -113,7 +119,9 @@ def list_unmasking_routes(services: NodeServices) -> list[web.RouteDef]:
 
         piece_words = min(_select_piece_words(job.seeds, len(words)), _MAX_DELEGATED_PIECE_WORDS)
         pieces = split_range(len(words), piece_words)
-        await asyncio.to_thread(list, services.compute_pool.map(expand_piece, pieces))
+        loop, pool = asyncio.get_running_loop(), services.compute_pool
+        # A cancellation drops the queued pieces, which would delay this node's copy of the version.
+        await asyncio.gather(*(loop.run_in_executor(pool, expand_piece, item) for item in pieces))
         return await send_bytes(request, words.view(np.uint8).data)
 
     async def send_seeds(request: web.Request) -> web.Response:
@@ -158,10 +166,10 @@ async def derive_pairwise_masks(
 
 
 class PieceQueue:
-    """Local threads and peers claim pieces in ascending order, so that blocks finish in order.
+    """Local threads take the pieces in ascending order, so that the version streams in order.
 
-    The local threads never wait for a peer: at the end they compute what a peer has not delivered.
-    Only they write to `words`, and they apply each piece once.
+    They never wait for a peer: they compute what it has not delivered when they reach it. So peers
+    claim ranges ahead of them. Only they write to `words`, and they apply each piece once.
     """
 
     def __init__(
@@ -171,12 +179,15 @@ class PieceQueue:
         on_block: Callable[[int], None],
         word_offset: int = 0,
         ranges: WordRanges = _WHOLE_VECTOR,
+        max_piece_words: int = BLOCK_VALUES,
     ) -> None:
         self._word_offset, self._ranges = word_offset, ranges
         self._words, self._seeds, self._on_block = words, seeds, on_block
-        self._piece_words = _select_piece_words(seeds, len(words))
+        self._piece_words = min(_select_piece_words(seeds, len(words)), max_piece_words)
         self.pieces = split_range(len(words), self._piece_words)
-        self._unclaimed = deque(range(len(self.pieces)))
+        self._unclaimed = set(range(len(self.pieces)))
+        self.next_index = 0
+        """The local threads have taken or received every earlier piece."""
         self._delegated: set[int] = set()
         self._delivered: deque[tuple[int, NDArray[np.uint32]]] = deque()
         self._missing_counts = Counter(start // BLOCK_VALUES for start, _ in self.pieces)
@@ -188,11 +199,12 @@ class PieceQueue:
         with self._lock:
             if self._delivered:
                 return self._delivered.popleft()
-            if self._unclaimed:
-                return self._unclaimed.popleft(), None
-            if self._delegated:
-                self._delegated.remove(index := max(self._delegated))
-                return index, None
+            while (index := self.next_index) < len(self.pieces):
+                self.next_index += 1
+                if index in self._unclaimed or index in self._delegated:
+                    self._unclaimed.discard(index)
+                    self._delegated.discard(index)
+                    return index, None
             return None
 
     def process_locally(self) -> None:
@@ -227,15 +239,22 @@ class PieceQueue:
                 block_index = self._complete_blocks.popleft()
             self._on_block(block_index)
 
-    def delegate_range(self) -> tuple[int, int] | None:
-        """Return the next range of words for a peer, or None if too little is left."""
-        piece_count = _WORDS_PER_REQUEST // self._piece_words
+    def delegate_range(
+        self, lookahead_count: int = 0, word_count: int = _WORDS_PER_REQUEST
+    ) -> tuple[int, int] | None:
+        """Return the first unclaimed words that follow `next_index` by `lookahead_count` pieces."""
+        piece_count = max(word_count // self._piece_words, 1)
         with self._lock:
-            if len(self._unclaimed) <= piece_count:
+            indexes = range(self.next_index + lookahead_count, len(self.pieces))
+            indexes_from_first = itertools.dropwhile(
+                lambda item: item not in self._unclaimed, indexes
+            )
+            free_indexes = itertools.takewhile(self._unclaimed.__contains__, indexes_from_first)
+            if not (claimed := list(itertools.islice(free_indexes, piece_count))):
                 return None
-            indexes = [self._unclaimed.popleft() for _ in range(piece_count)]
-            self._delegated.update(indexes)
-        return self.pieces[indexes[0]][0], self.pieces[indexes[-1]][1]
+            self._unclaimed.difference_update(claimed)
+            self._delegated.update(claimed)
+        return self.pieces[claimed[0]][0], self.pieces[claimed[-1]][1]
 
     def deliver_masks(self, start: int, masks: NDArray[np.uint32]) -> None:
         """`masks` is the sum of all masks over a delegated range that begins at `start`."""
@@ -260,21 +279,26 @@ async def remove_masks(
     ranges: WordRanges,
     on_block: Callable[[int], None] = lambda block_index: None,
     word_offset: int = 0,
+    *,
+    uses_distant_nodes: bool = True,
 ) -> None:
     """`on_block` runs in a pool thread, once for each unmasked block of `BLOCK_VALUES`.
 
     `word_offset` is the index of the first of `words` in the vector.
     """
-    queue, loop = (
-        PieceQueue(words, seeds, on_block, word_offset, ranges),
-        asyncio.get_running_loop(),
-    )
+    loop = asyncio.get_running_loop()
     masked_ranges = _clip_ranges(ranges, word_offset, word_offset + len(words))
     mask_size = 4 * seeds.count * sum(stop - start for start, stop in masked_ranges)
 
+    distances = services.peers.distances
+    is_distant = distances.is_distant
+
     async def process_remotely(node: NodeAddress) -> None:
+        word_count = _WORDS_PER_DISTANT_REQUEST if is_distant(node.name) else _WORDS_PER_REQUEST
+        lookahead_count = math.ceil(_FIRST_LOOKAHEAD_FRACTION * len(queue.pieces))
         with contextlib.suppress(SecaggError):
-            while (word_range := queue.delegate_range()) is not None:
+            while (word_range := queue.delegate_range(lookahead_count, word_count)) is not None:
+                first_index = queue.next_index
                 start, stop = (word_offset + item for item in word_range)
                 body = await services.peers.client.request(
                     services.peers.get_worker_endpoint(node),
@@ -285,14 +309,27 @@ async def remove_masks(
                     ),
                 )
                 queue.deliver_masks(word_range[0], np.frombuffer(body, dtype=np.uint32))
+                piece_count = max(queue.next_index - first_index, get_usable_core_count())
+                lookahead_count = math.ceil(_LOOKAHEAD_FACTOR * piece_count)
 
     # Nodes on this machine have no cores to add.
     nodes = [
         node
         for node in services.peers.list_other_nodes()
-        if node.host != services.config.address.host and mask_size >= _MIN_DISTRIBUTED_MASK_BYTES
+        if node.host != services.config.address.host
+        and mask_size >= _MIN_DISTRIBUTED_MASK_BYTES
+        and (uses_distant_nodes or not is_distant(node.name))
     ]
-    tasks = [asyncio.create_task(process_remotely(node)) for node in nodes * _REQUESTS_PER_NODE]
+    has_distant_node = any(is_distant(node.name) for node in nodes)
+    max_piece_words = _WORDS_PER_DISTANT_REQUEST if has_distant_node else BLOCK_VALUES
+    queue = PieceQueue(words, seeds, on_block, word_offset, ranges, max_piece_words)
+    counts = [max(distances.get_stream_count(node.name) // 2, _REQUESTS_PER_NODE) for node in nodes]
+    tasks = [
+        asyncio.create_task(process_remotely(node))
+        for index in range(max(counts, default=0))
+        for node, count in zip(nodes, counts, strict=True)
+        if index < count
+    ]
     try:
         await asyncio.gather(
             *(

@@ -18,6 +18,7 @@ from secagg.coordinator.leader.failing_organizations import FailingOrganizations
 from secagg.coordinator.leader.job_creation import prepare_job
 from secagg.coordinator.leader.links import LinkHub
 from secagg.coordinator.leader.lost_tables import load_view_or_abort
+from secagg.coordinator.leader.masked_sum import SumPrefetcher
 from secagg.coordinator.leader.publication import Publication
 from secagg.coordinator.leader.state_store import StateStore
 from secagg.coordinator.ledger.tail import SupersededError
@@ -99,6 +100,7 @@ class Driver:
         self._is_end_distant = False
         self._changes: deque[_Submission] = deque()
         self._publication: Publication | None = None
+        self._sum_prefetcher = SumPrefetcher(services)
         self._has_stopped = False
         self._archive_votes: dict[str, ArchiveVote] = {}
         """The latest of each replica."""
@@ -197,6 +199,7 @@ class Driver:
                     await self._survive_error(error)
         finally:
             self._has_stopped = True
+            self._sum_prefetcher.update_run(None)
             if self._publication is not None:
                 self._publication.cancel()
             for _, future, _ in self._changes:
@@ -354,6 +357,7 @@ class Driver:
     async def _plan_step(self) -> bool:
         step = await self._run_planner()
         publication = self._get_publication()
+        self._sum_prefetcher.update_run(None if publication else self.leader.view.run)
         if isinstance(step, UnmaskJob) and publication is not None:
             publication.start(step)
         elif step is None and publication is not None and (outcome := publication.take_outcome()):

@@ -19,6 +19,30 @@ from secagg.protocol.wire import BlobRef
 _MAX_LOADED_BYTES = 32 * 2**20
 
 
+class SumPrefetcher:
+    """Fetches the committed sums that a distant leader lacks, as after a takeover, in advance.
+
+    A lost node's sum is final, and so is that of a node without further uploads.
+    """
+
+    def __init__(self, services: NodeServices) -> None:
+        self._blobs = services.blobs
+        self._tasks: dict[BlobRef, asyncio.Task[None]] = {}
+
+    def update_run(self, run: RunView | None) -> None:
+        blobs = [item.partial_sum for item in run.state.checkpoints] if run else []
+        for blob in self._tasks.keys() - blobs:
+            self._tasks.pop(blob).cancel()
+        for blob in blobs:
+            if blob not in self._tasks and self._blobs.is_peer_distant:
+                self._tasks[blob] = asyncio.create_task(self._fetch_missing_sum(blob))
+
+    async def _fetch_missing_sum(self, blob: BlobRef) -> None:
+        with contextlib.suppress(SecaggError, OSError):  # The publication tries again.
+            if not await asyncio.to_thread(self._blobs.local.has_blob, blob):
+                await self._blobs.open_blob(blob)
+
+
 class MaskedSum:
     """Adds the checkpoints of one run, and removes the masks from their sum in two steps.
 
@@ -94,8 +118,10 @@ class MaskedSum:
         async def remove_batches() -> None:
             total = await self.get_total()
             while self._remaining_seeds:
+                # A batch would end before a distant node's first response.
+                seeds = self._remaining_seeds.pop()
                 await remove_masks(
-                    self._services, total.words, self._remaining_seeds.pop(), self._ranges
+                    self._services, total.words, seeds, self._ranges, uses_distant_nodes=False
                 )
 
         self._removal = self._removal or asyncio.create_task(remove_batches())
