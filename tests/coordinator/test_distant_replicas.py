@@ -22,7 +22,6 @@ from secagg.storage.blobs import BlobWriter
 from tests.coordinator.test_blob_streams import (
     ATTEMPT,
     refuse_requests,
-    stall_requests,
     start_replicas,
 )
 from tests.support.corruption import CORRUPTIONS
@@ -251,52 +250,48 @@ def test_checkpoint_reaches_only_the_nearest_replica_by_a_pull(tmp_path):
     asyncio.run(check())
 
 
-def test_leader_sends_its_last_sum_to_all_replicas_at_once(tmp_path, monkeypatch):
-    monkeypatch.setattr(replication, "_HEDGE_SECONDS", 3600.0)
+@pytest.mark.parametrize(
+    ("leader_name", "bytes_per_second", "has_slow_disk", "is_hedged"),
+    [
+        pytest.param("1", 1e5, False, False, id="slow_copy_to_the_leader"),
+        pytest.param("1", 0, False, True, id="stalled_leader"),
+        pytest.param("1", 1e9, True, True, id="slow_disk"),
+        pytest.param("0", 1e9, False, False, id="fast_follower"),
+        pytest.param("0", 6e6, False, True, id="slow_follower"),
+    ],
+)
+def test_last_sum_is_hedged_only_if_that_helps(
+    tmp_path, monkeypatch, leader_name, bytes_per_second, has_slow_disk, is_hedged
+):
+    """Each read of the clock advances it, and the copy, by one second."""
+    now, target_names = 0, []
 
-    async def check():
-        async with start_replicas(tmp_path, {1: [stall_requests]}, DISTANCES, "0") as (
-            replicator,
-            stores,
-        ):
-            await replicator.store_sum_on_majority(
-                MODEL_BLOB, memoryview(MODEL), None, is_last=True
-            )
-            assert [store.has_blob(MODEL_BLOB) for store in stores] == [True, False, True]
-
-    asyncio.run(check())
-
-
-@pytest.mark.parametrize("stalled_part", [None, "disk", "leader"])
-def test_follower_hedges_its_last_sum_only_after_a_stall(tmp_path, monkeypatch, stalled_part):
-    """The test advances the clock, so that the copy to the leader takes many hedge delays."""
-    clock, target_names = SimpleNamespace(now=0.0), []
-    monkeypatch.setattr(replication, "get_monotonic_time", lambda: clock.now)
-    monkeypatch.setattr(replication, "_HEDGE_SECONDS", 0.0)
-
-    async def request_pull(replicator, replica, stream, **options):
+    async def request_pull(replica, stream, **options):
         target_names.append(replica.name)
-        for _ in range(10):
-            clock.now += 1.0
-            if stalled_part != "leader":
-                replicator._pull_progress_times[replica.name] = clock.now
-            await asyncio.sleep(0.02)
+        await wait_until(lambda: now > 5 or len(target_names) > 1)
         return True
 
-    async def write_locally():
-        await asyncio.sleep(3600 if stalled_part == "disk" else 0.001)
-
     async def check():
-        async with start_replicas(tmp_path, None, DISTANCES, "1") as (replicator, _):
-            replicator._start_once(MODEL_BLOB, write_locally)
+        def advance_clock():
+            nonlocal now
+            now += 1
+            replicator._pulled_sizes["1"] += bytes_per_second
+            return now
+
+        async with start_replicas(tmp_path, None, DISTANCES, leader_name) as (replicator, _):
+            monkeypatch.setattr(replication, "get_monotonic_time", advance_clock)
+            replicator._request_pull = request_pull
+            replicator._start_once(
+                MODEL_BLOB, lambda: asyncio.sleep(3600 if has_slow_disk else 1e-3)
+            )
             await replicator.store_sum_on_majority(
                 MODEL_BLOB, memoryview(MODEL), None, is_last=True
             )
 
-    monkeypatch.setattr(replication.BlobReplicator, "_request_pull", request_pull)
+    monkeypatch.setattr(replication, "_HEDGE_SECONDS", 0.0)
     asyncio.run(check())
 
-    assert target_names == (["1", "2"] if stalled_part else ["1"])
+    assert target_names == (["1", "2"] if is_hedged else ["1"])
 
 
 def test_distant_replica_mirrors_to_the_target_of_its_checkpoints():

@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import Annotated, NamedTuple, Protocol
@@ -40,6 +41,7 @@ logger = logging.getLogger(__name__)
 
 PULL_PATH = "/v1/pulls"
 PROGRESS_MARKER = b"."
+BYTES_PER_MARKER = 2**15
 STORED_MARKER = b"!"
 """The last byte of the response if all blobs are durable."""
 _PULL_LOCK = BlobRef(attempt=0, digest=bytes(DIGEST_BYTES), size=0)
@@ -162,7 +164,7 @@ class PullReceiver:
     endpoint: Endpoint
     """Of the sender's core."""
     pull: Pull
-    report_progress: Callable[[], Awaitable[None]]
+    report_progress: Callable[[bytes], Awaitable[None]]
     timeout_seconds: float
     sum_builder: SumBuilder | None
 
@@ -192,7 +194,9 @@ class PullReceiver:
         )
         async with contextlib.aclosing(batches):
             async for batch in batches:
-                await self.report_progress()
+                await self.report_progress(
+                    PROGRESS_MARKER * math.ceil(sum(map(len, batch)) / BYTES_PER_MARKER)
+                )
                 yield batch
 
     async def _download_blob(self, blob: BlobRef) -> None:

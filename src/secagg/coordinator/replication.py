@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+from collections import Counter
 from collections.abc import (
     AsyncGenerator,
     AsyncIterable,
@@ -28,6 +29,7 @@ from secagg.concurrency import get_monotonic_time, retry_until_available
 from secagg.configuration import NodeAddress
 from secagg.coordinator.blob_offers import BlobOffers
 from secagg.coordinator.blob_pull import (
+    BYTES_PER_MARKER,
     PULL_PATH,
     STORED_MARKER,
     DerivedModel,
@@ -110,8 +112,8 @@ class BlobReplicator:
         self._background_tasks: list[asyncio.Task[None]] = []
         """The oldest first."""
         self._replications: dict[BlobRef, asyncio.Task[None]] = {}
-        self._pull_progress_times: dict[str, float] = {}
-        """By replica name."""
+        self._pulled_sizes: Counter[str] = Counter()
+        """The bytes that each replica has pulled, by name."""
 
     def select_job(self, job: str, directory: Path) -> "BlobReplicator":
         """Return the replicator of `job`, whose blobs are in `directory` on every node."""
@@ -396,29 +398,40 @@ class BlobReplicator:
     ) -> None:
         """Like `store_on_majority` for a checkpoint's read-only sum, if the peers are distant.
 
-        The version waits for a sum that `is_last`. Without a patch, a leader sends it to all
-        replicas at once, since any may be slow. Another node must send it to the leader anyway, and
-        a second copy would divide its link. So it starts one only if its disk or the leader stalls.
+        The version waits for a sum that `is_last`, so a slow local disk or a slow follower causes
+        an early hedge. A copy to the leader is needed anyway, and a second one would divide this
+        node's link, so it is hedged only if it stalls.
         """
         peers, replicas = self._peers, self._peers.list_replicas()
         copies = (self._store(replica, blob, data, patch) for replica in replicas)
         if not is_last or blob.size <= RANGE_BYTES:
             return await self._run_hedged(blob, copies, peers.majority_size)
-        started_at, is_leader = get_monotonic_time(), peers.leader_name == peers.config.name
+        names = [node.name for node in self._list_other_replicas()[: peers.majority_size - 1]]
+        interval_seconds = _HEDGE_SECONDS + blob.size / _HEDGE_BYTES_PER_SECOND
+        started_at, first_sizes = get_monotonic_time(), self._pulled_sizes.copy()
+        progress = dict.fromkeys(names, (0, started_at))
+
+        def is_late(name: str) -> bool:
+            now, size = get_monotonic_time(), self._pulled_sizes[name] - first_sizes[name]
+            if size > progress[name][0]:
+                progress[name] = (size, now)
+            stalled_seconds = now - progress[name][1]
+            if name == peers.leader_name:
+                return stalled_seconds >= self._get_hedge_seconds(blob, 1)
+            # The first interval is for the handshakes and the slow start.
+            seconds = now - started_at - interval_seconds
+            is_slow = size < seconds * _DISTANT_HEDGE_BYTES_PER_SECOND
+            return seconds > interval_seconds / 2 and (is_slow or stalled_seconds > 0)
 
         def should_hedge() -> bool:
-            if is_leader or blob in self._shared_tasks or peers.list_replicas() != replicas:
-                return True
-            first_name = self._list_other_replicas()[0].name
-            progressed_at = max(started_at, self._pull_progress_times.get(first_name, started_at))
-            return get_monotonic_time() >= progressed_at + self._get_hedge_seconds(blob, 1)
+            is_writing = blob in self._shared_tasks
+            return is_writing or peers.list_replicas() != replicas or any(map(is_late, names))
 
         await self._run_hedged(
             blob,
             copies,
             peers.majority_size,
-            is_parallel=is_leader and patch is None,
-            hedge_seconds=_HEDGE_SECONDS + blob.size / _HEDGE_BYTES_PER_SECOND,
+            hedge_seconds=interval_seconds,
             should_hedge=should_hedge,
         )
 
@@ -596,7 +609,7 @@ class BlobReplicator:
                 ) as response:
                     async for chunk in response.content.iter_any():
                         last_chunk, transfer.has_progress = chunk, True
-                        self._pull_progress_times[replica.name] = get_monotonic_time()
+                        self._pulled_sizes[replica.name] += len(chunk) * BYTES_PER_MARKER
                 if not last_chunk.endswith(STORED_MARKER):
                     transfer.blob = None  # The duration of a failure is no reference.
         except _TRANSFER_ERRORS as error:
@@ -608,7 +621,7 @@ class BlobReplicator:
     async def pull_blob(
         self,
         pull: Pull,
-        report_progress: Callable[[], Awaitable[None]],
+        report_progress: Callable[[bytes], Awaitable[None]],
         sum_builder: SumBuilder | None,
     ) -> None:
         """Return only after the blobs of `pull` are durable on the local disk."""

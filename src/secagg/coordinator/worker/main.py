@@ -8,7 +8,7 @@ from aiohttp import web
 from secagg.cluster.receipts import HeadReceipts, is_single_replica
 from secagg.concurrency import run_until_first_returns
 from secagg.coordinator.archive.reader import ArchiveReader
-from secagg.coordinator.blob_pull import PROGRESS_MARKER, PULL_PATH, STORED_MARKER, Pull, SumBuilder
+from secagg.coordinator.blob_pull import PULL_PATH, STORED_MARKER, Pull, SumBuilder
 from secagg.coordinator.http import (
     create_response,
     get_content_length,
@@ -75,7 +75,7 @@ def list_blob_routes(
     async def pull_blob(request: web.Request) -> web.StreamResponse:
         pull, response = decode(await read_body(request, 2**12), Pull), web.StreamResponse()
         await response.prepare(request)
-        await blobs.pull_blob(pull, lambda: response.write(PROGRESS_MARKER), sum_builder)
+        await blobs.pull_blob(pull, response.write, sum_builder)
         await response.write(STORED_MARKER)
         return response
 
