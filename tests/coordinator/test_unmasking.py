@@ -78,13 +78,16 @@ def test_only_the_uploaded_ranges_are_unmasked(seed):
     assert block_indexes == list(range(7))
 
 
-def test_silent_peer_delays_no_earlier_block_until_the_end():
+@pytest.mark.parametrize(
+    ("is_ahead", "expected_indexes"),
+    [(False, [1, 2, 0, 3, 4, 5, 6]), (True, [0, 1, 3, 4, 2, 5, 6])],
+)
+def test_silent_peer_delays_its_block_by_a_quarter_of_the_vector(is_ahead, expected_indexes):
     block_indexes = []
     queue = PieceQueue(np.zeros(WORD_COUNT, np.uint32), SEEDS, block_indexes.append)
+    start, stop = queue.delegate_range(BLOCK_VALUES, is_ahead=is_ahead)
 
-    assert queue.delegate_range(2, BLOCK_VALUES) == (2 * BLOCK_VALUES, 3 * BLOCK_VALUES)
-    assert queue.delegate_range(1, 4 * BLOCK_VALUES) == (BLOCK_VALUES, 2 * BLOCK_VALUES)
-    assert queue.delegate_range(7) is None
     queue.process_locally()
 
-    assert block_indexes == list(range(7))
+    assert block_indexes == expected_indexes
+    assert not queue.deliver_masks(start, expand_masks(start, stop))

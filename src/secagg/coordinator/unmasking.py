@@ -39,9 +39,8 @@ _MAX_DELEGATED_PIECE_WORDS = _WORDS_PER_REQUEST // 16
 _REQUESTS_PER_NODE = 2
 _WORDS_PER_DISTANT_REQUEST = 2**17
 """Slow start and loss limit each connection, so a distant node gets many small requests."""
-_FIRST_LOOKAHEAD_FRACTION = 0.2
-_LOOKAHEAD_FACTOR = 1.25
-"""A range starts beyond the pieces that were completed during the connection's last request."""
+_MAX_LAG_FRACTION = 0.25
+"""Of the pieces. The local threads compute that many before they redo one that they have passed."""
 _MIN_DISTRIBUTED_MASK_BYTES = 8 * 2**30
 _EXCHANGES_PER_REQUEST = 400
 _MAX_SEED_REQUEST_COUNT = 48
@@ -168,8 +167,8 @@ async def derive_pairwise_masks(
 class PieceQueue:
     """Local threads take the pieces in ascending order, so that the version streams in order.
 
-    They never wait for a peer: they compute what it has not delivered when they reach it. So peers
-    claim ranges ahead of them. Only they write to `words`, and they apply each piece once.
+    They never wait for a peer: they pass its pieces, and compute them if they are still missing
+    much later, or at the end. Only they write to `words`, and they apply each piece once.
     """
 
     def __init__(
@@ -186,8 +185,10 @@ class PieceQueue:
         self._piece_words = min(_select_piece_words(seeds, len(words)), max_piece_words)
         self.pieces = split_range(len(words), self._piece_words)
         self._unclaimed = set(range(len(self.pieces)))
-        self.next_index = 0
-        """The local threads have taken or received every earlier piece."""
+        self._next_index = self._computed_count = 0
+        self._max_lag_count = math.ceil(_MAX_LAG_FRACTION * len(self.pieces))
+        self._passed: deque[tuple[int, int]] = deque()
+        """Each delegated piece before `_next_index`, with the `_computed_count` when it is late."""
         self._delegated: set[int] = set()
         self._delivered: deque[tuple[int, NDArray[np.uint32]]] = deque()
         self._missing_counts = Counter(start // BLOCK_VALUES for start, _ in self.pieces)
@@ -199,13 +200,21 @@ class PieceQueue:
         with self._lock:
             if self._delivered:
                 return self._delivered.popleft()
-            while (index := self.next_index) < len(self.pieces):
-                self.next_index += 1
-                if index in self._unclaimed or index in self._delegated:
-                    self._unclaimed.discard(index)
-                    self._delegated.discard(index)
+            while True:
+                is_exhausted = self._next_index == len(self.pieces)
+                if self._passed and (is_exhausted or self._passed[0][1] <= self._computed_count):
+                    if (index := self._passed.popleft()[0]) in self._delegated:
+                        self._delegated.remove(index)
+                        return index, None
+                    continue
+                if is_exhausted:
+                    return None
+                index, self._next_index = self._next_index, self._next_index + 1
+                if index in self._unclaimed:
+                    self._unclaimed.remove(index)
+                    self._computed_count += 1
                     return index, None
-            return None
+                self._passed.append((index, self._computed_count + self._max_lag_count))
 
     def process_locally(self) -> None:
         while (piece := self._take_piece()) is not None:
@@ -240,12 +249,12 @@ class PieceQueue:
             self._on_block(block_index)
 
     def delegate_range(
-        self, lookahead_count: int = 0, word_count: int = _WORDS_PER_REQUEST
+        self, word_count: int = _WORDS_PER_REQUEST, *, is_ahead: bool = False
     ) -> tuple[int, int] | None:
-        """Return the first unclaimed words that follow `next_index` by `lookahead_count` pieces."""
+        """Return the first unclaimed words. A range that `is_ahead` has twice the time."""
         piece_count = max(word_count // self._piece_words, 1)
         with self._lock:
-            indexes = range(self.next_index + lookahead_count, len(self.pieces))
+            indexes = range(self._next_index + is_ahead * self._max_lag_count, len(self.pieces))
             indexes_from_first = itertools.dropwhile(
                 lambda item: item not in self._unclaimed, indexes
             )
@@ -256,13 +265,17 @@ class PieceQueue:
             self._delegated.update(claimed)
         return self.pieces[claimed[0]][0], self.pieces[claimed[-1]][1]
 
-    def deliver_masks(self, start: int, masks: NDArray[np.uint32]) -> None:
-        """`masks` is the sum of all masks over a delegated range that begins at `start`."""
+    def deliver_masks(self, start: int, masks: NDArray[np.uint32]) -> bool:
+        """`masks` is the sum of all masks over a delegated range. Return whether it is in time."""
+        is_timely = True
         with self._lock:
             for offset, stop in split_range(len(masks), self._piece_words):
                 if (index := (start + offset) // self._piece_words) in self._delegated:
                     self._delegated.remove(index)
                     self._delivered.append((index, masks[offset:stop]))
+                else:
+                    is_timely = False
+        return is_timely
 
     def stop(self) -> None:
         with self._lock:
@@ -295,10 +308,9 @@ async def remove_masks(
 
     async def process_remotely(node: NodeAddress) -> None:
         word_count = _WORDS_PER_DISTANT_REQUEST if is_distant(node.name) else _WORDS_PER_REQUEST
-        lookahead_count = math.ceil(_FIRST_LOOKAHEAD_FRACTION * len(queue.pieces))
+        is_ahead = is_distant(node.name)  # A new connection starts slowly.
         with contextlib.suppress(SecaggError):
-            while (word_range := queue.delegate_range(lookahead_count, word_count)) is not None:
-                first_index = queue.next_index
+            while (word_range := queue.delegate_range(word_count, is_ahead=is_ahead)) is not None:
                 start, stop = (word_offset + item for item in word_range)
                 body = await services.peers.client.request(
                     services.peers.get_worker_endpoint(node),
@@ -308,9 +320,7 @@ async def remove_masks(
                         _MaskRequest(seeds, start, stop, _clip_ranges(ranges, start, stop))
                     ),
                 )
-                queue.deliver_masks(word_range[0], np.frombuffer(body, dtype=np.uint32))
-                piece_count = max(queue.next_index - first_index, get_usable_core_count())
-                lookahead_count = math.ceil(_LOOKAHEAD_FACTOR * piece_count)
+                is_ahead = not queue.deliver_masks(word_range[0], np.frombuffer(body, np.uint32))
 
     # Nodes on this machine have no cores to add.
     nodes = [
