@@ -10,6 +10,7 @@ from secagg.protocol.messages import Report
 from secagg.protocol.operations import AbortReason, Exclusion
 from secagg.protocol.rounds import transitions
 from secagg.protocol.rounds.leader import Leader
+from secagg.protocol.rounds.pacing import estimate_min_phase_seconds
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.rounds.view import StateView
@@ -242,3 +243,16 @@ def test_guessed_upload_size_does_not_exclude_a_site_that_the_version_needs():
     exclusions, _ = run_barrier(120, SLOW_RATE // 3, reporter_count=2)
 
     assert LATE_SITE not in exclusions
+
+
+@pytest.mark.parametrize(
+    ("durations", "expected_seconds"),
+    [
+        pytest.param([210] * 60 + [112] * 180 + [28] * 360, 210, id="main_job"),
+        pytest.param([330] * 20 + [210] * 40 + [28] * 540, 210, id="one_slow_node"),
+        pytest.param([210] + [28] * 599, 105, id="one_slow_site"),
+        pytest.param([], 0, id="no_awaited_site"),
+    ],
+)
+def test_pacing_relies_on_no_few_slow_sites(durations, expected_seconds):
+    assert estimate_min_phase_seconds(durations) == expected_seconds

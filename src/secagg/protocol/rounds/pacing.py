@@ -42,6 +42,8 @@ _UPLOAD_RESERVE_FACTOR = 1.25
 """Of the expected duration of the upload phase."""
 _MIN_NARROW_FRACTION = 0.05
 """Of the window. Narrowing a shorter upload would spend accuracy and save almost no time."""
+_UNRELIABLE_SITE_FRACTION = 0.04
+"""Of a sample. It exceeds the slow links of one node, if a tenth of the links is slow."""
 
 Transfer = tuple[float, float]
 """The bytes left, and the rate in bytes a second or 0."""
@@ -63,11 +65,16 @@ def is_slow(seconds_left: float, *transfers: Transfer) -> bool:
 def estimate_min_phase_seconds(durations: Collection[float]) -> float:
     """Return how long a phase lasts even if its slowest sites vanish, speed up or send less.
 
-    `durations` are the sites' predicted ones. The result is the median of the longest, and one
-    site alone counts with half of its duration.
+    `durations` are the sites' predicted ones. The longest few count with half of their value.
     """
-    min_seconds = max(durations, default=0.0) / RATE_VARIATION
-    return statistics.median_low([min_seconds, *(item for item in durations if item > min_seconds)])
+    unreliable_count = math.ceil(_UNRELIABLE_SITE_FRACTION * len(durations))
+    return max(
+        (
+            seconds / RATE_VARIATION if index < unreliable_count else seconds
+            for index, seconds in enumerate(sorted(durations, reverse=True))
+        ),
+        default=0.0,
+    )
 
 
 def get_site_slack(
