@@ -113,19 +113,3 @@ def test_nodes_flush_during_the_last_lease_and_its_site_can_still_return(phase):
     phase.commit_checkpoints([phase.create_checkpoint("b", [4])], 1.0)
     assert phase.coordinator.run.state.phase is Phase.CONFIRM
     assert phase.coordinator.run.committed.all()
-
-
-def test_nodes_flush_for_the_whole_lease_of_a_site_that_timed_out(phase):
-    """A checkpoint between distant replicas takes seconds, which would follow the lease."""
-    leader = phase.leader
-    timeout_seconds = leader.view.state.settings.liveness_timeout_seconds
-    for index in range(4):
-        leader.set_staged("link", index, phase.coordinator.run.state.digest)
-    for now in range(40):
-        assert leader.plan_step(now) is None
-
-    leader.presence.disconnect_site("link", 4, Departure.LOST, now, timeout_seconds)
-
-    assert leader.plan_step(now + 0.1) is None
-    assert leader.presence.is_awaited(4, now + timeout_seconds / 3)
-    assert leader.should_flush

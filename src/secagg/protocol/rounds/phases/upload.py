@@ -14,6 +14,9 @@ from secagg.protocol.rounds.view import RunView, StateView
 from secagg.protocol.vector.bit_planes import PHASE_COUNT
 from secagg.protocol.wire import list_positions
 
+_FLUSH_LEAD_SECONDS = 0.5
+"""The last checkpoints overlap with this much of the last lease. A return costs one more."""
+
 
 class UploadPlanner(PhasePlanner):
     def __init__(self, run: RunView, presence: Presence, now: float) -> None:
@@ -77,12 +80,10 @@ class UploadPlanner(PhasePlanner):
         return self._freeze_survivors(self._record_measurement(state, now), run, now)
 
     def _awaits_only_expiring_leases(self, now: float) -> bool:
-        """The last checkpoints overlap with the last lease. A site's return costs one more."""
-        collection, run = self.collection, self.collection.view
-        flush_end = now + run.attempt.settings.liveness_timeout_seconds / 2
+        collection, sample = self.collection, self.collection.view.context.sample
         return all(
             collection.has_sent_upload(position)
-            or not self._presence.is_awaited(run.context.sample[position], flush_end)
+            or not self._presence.is_awaited(sample[position], now + _FLUSH_LEAD_SECONDS)
             for position in collection.iterate_awaited(now)
         )
 
