@@ -28,6 +28,8 @@ from secagg.transport.client import iterate_batches
 
 logger = logging.getLogger(__name__)
 
+_FIRST_BATCH_BYTES = 8 * 1024
+
 
 class MirrorRecovery:
     """Lets a site resume its upload on another node without sending the prefix again.
@@ -154,12 +156,23 @@ class MirrorRecovery:
                 async for batch in iterate_batches(response.content, PIECE_BYTES, stall_seconds):
                     yield batch
             return
+        # On the open connection, so that the site's start does not wait for new ones.
+        first_size = min(_FIRST_BATCH_BYTES, size - offset)
+        first_batch = await client.request(
+            endpoint,
+            "GET",
+            path,
+            headers={"Range": f"bytes={offset}-{offset + first_size - 1}"},
+            timeout_seconds=stall_seconds,
+            max_response_bytes=first_size,
+        )
+        yield first_batch
         ranges = iterate_ranges(
             client,
             endpoint,
             path,
             size=size,
-            offset=offset,
+            offset=offset + len(first_batch),
             stream_count=stream_count,
             timeout_seconds=stall_seconds,
         )
