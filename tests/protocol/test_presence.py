@@ -318,3 +318,20 @@ def test_degraded_node_that_repeats_a_session_after_its_end_starts_no_failover(
     presence.disconnect_link("slow link", 3.0)
 
     assert_lease_expires_at(presence, expected_time)
+
+
+@pytest.mark.parametrize(
+    ("suspension_times", "expected_seconds"), [(range(2, 19), 1.0), ((2, 18), 5.0)]
+)
+def test_time_of_a_slow_node_does_not_lengthen_the_wait_for_a_killed_site(
+    suspension_times, expected_seconds
+):
+    presence = create_presence(Phase.UPLOAD)
+    presence.connect_site("slow", SITE + 1, 0.0)
+    for time in suspension_times:
+        presence.suspend_link("slow", time)
+    presence.disconnect_site("slow", SITE + 1, Departure.STOPPED, 19.0)
+
+    presence.disconnect_site("link", SITE, Departure.CLOSED, 20.0)
+
+    assert_lease_expires_at(presence, 20.0 + expected_seconds)

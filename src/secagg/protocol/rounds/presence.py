@@ -121,6 +121,9 @@ class Presence:
         self._leases: dict[int, _Lease] = {}
         self._suspended_at_by_link: dict[str, float] = {}
         self._suspended_at_by_site: dict[int, float] = {}
+        self._suspended_seconds = 0.0
+        """For how long some link with sites has been suspended in this attempt."""
+        self._last_suspended_at = _NEVER
         self.ahead_sites: set[int] = set()
         """The sites whose last departure was `Departure.AHEAD`."""
         self._moved_sites: set[int] = set()
@@ -157,6 +160,8 @@ class Presence:
         if _get_phase(state.attempt) is not _get_phase(self._attempt):
             self._moved_sites.clear()
         self._settings, self._attempt = state.current_settings, state.attempt
+        if has_opened:
+            self._suspended_seconds = 0.0
         if has_opened and state.last_attempt is not None:
             for lease in (self._unknown_site_lease, *self._leases.values()):
                 if lease.departed_at >= state.last_attempt.opened_at:
@@ -286,6 +291,8 @@ class Presence:
         age_seconds = now - attempt.opened_at
         if self._all_suspended_at > attempt.opened_at:
             age_seconds -= self.failover_seconds  # A takeover does not make a short round long.
+        else:
+            age_seconds -= min(self._suspended_seconds, self.failover_seconds)  # Nor a slow node.
         return min(max_seconds, max(min_seconds, _LEASE_AGE_FRACTION * age_seconds))
 
     def disconnect_link(self, link: str, now: float) -> None:
@@ -302,6 +309,10 @@ class Presence:
 
     def suspend_link(self, link: str, time: float) -> None:
         """The node of `link` was silent or degraded at `time`, so its sites may have to move."""
+        if self.count_sites(link) and (seconds := time - self._last_suspended_at) > 0:
+            if seconds < self.failover_seconds / 4:  # A longer gap separates two suspensions.
+                self._suspended_seconds += seconds
+            self._last_suspended_at = time
         if self._suspended_at_by_link.get(link) != time:
             self._suspended_at_by_link[link] = time
             self._suspended_at_by_site |= dict.fromkeys(self._sites_by_link.get(link, ()), time)
