@@ -13,3 +13,7 @@ Over seeds 0 to 31, 0.4.0 fails for 2 and 26, and this release for 0 and 9. Seed
 An attempt opens 18 s after the start, and samples a slow site that holds no model yet. It needs 37 s until its report and 21 s for its upload, of a window of 54 s.
 Awaiting an upload that is under way until the extended deadline was tried, but that adds only 3 s, and the site was still cut off. The opening would have to wait for the prefetch.
 Later changes moved the draws again, so seed 0 passes without a fix of this fault. Seed 2 was added.
+
+## A leader that still copies old versions
+
+Fixed: [slow-leader.md](slow-leader.md) has the cause and the figures. The test is `test_returning_replica_downloads_the_base_model_before_old_versions`.
