@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from secagg.coordinator import blob_pull
 from secagg.coordinator.blob_pull import PullReceiver
 from secagg.coordinator.ingest.sum_patch import MirroredSums
 from tests.deterministic.federation import Layout
@@ -89,3 +90,11 @@ def test_sum_is_downloaded_if_its_rebuild_fails_stalls_or_is_wrong(monkeypatch):
         assert trace.measure_publication_seconds() < 5
         assert not faults
         assert len(trace.download_phases) >= 3
+
+
+def test_download_competes_at_once_with_a_long_rebuild(monkeypatch):
+    with open_second_upload_phase(monkeypatch) as trace:
+        monkeypatch.setattr(blob_pull, "_REBUILD_BYTES_PER_SECOND", MODEL_BYTES / 10)
+        monkeypatch.setattr(MirroredSums, "build_sum", lambda *arguments: asyncio.Future())
+
+        assert trace.measure_publication_seconds() < 3

@@ -48,9 +48,9 @@ _PULL_LOCK = BlobRef(attempt=0, digest=bytes(DIGEST_BYTES), size=0)
 """No blob has this digest. Its lock tells the node's other processes that a pull is running."""
 _MAX_REPAIR_PAUSE_SECONDS = 10.0
 _POLL_SECONDS = 0.1
-_REBUILD_SECONDS = 0.5
 _REBUILD_BYTES_PER_SECOND = 1e9
-"""A slower rebuild, as from mirrors that have left the page cache, competes with a download."""
+_MAX_REBUILD_SECONDS = 0.5
+"""A fast path may deliver the sum sooner than a longer rebuild, so a download competes at once."""
 
 
 class DerivedModel(Document, frozen=True):
@@ -221,8 +221,9 @@ class PullReceiver:
                 await wait_until_cancelled()
 
         async def download_after_delay() -> None:
-            size = (len(derived.remainders) + 2) * blob.size
-            await wait_for_event(has_failed, _REBUILD_SECONDS + size / _REBUILD_BYTES_PER_SECOND)
+            seconds = (len(derived.remainders) + 2) * blob.size / _REBUILD_BYTES_PER_SECOND
+            if seconds <= _MAX_REBUILD_SECONDS:  # It is late if the mirrors have left the cache.
+                await wait_for_event(has_failed, seconds + _MAX_REBUILD_SECONDS)
             await self._download_blob(blob)
 
         await run_until_first_returns(rebuild_sum(), download_after_delay())

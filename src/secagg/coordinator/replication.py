@@ -406,7 +406,7 @@ class BlobReplicator:
         copies = (self._store(replica, blob, data, patch) for replica in replicas)
         if not is_last or blob.size <= RANGE_BYTES:
             return await self._run_hedged(blob, copies, peers.majority_size)
-        names = [node.name for node in self._list_other_replicas()[: peers.majority_size - 1]]
+        names = {node.name for node in replicas[: peers.majority_size]} - {peers.config.name}
         interval_seconds = _HEDGE_SECONDS + blob.size / _HEDGE_BYTES_PER_SECOND
         started_at, first_sizes = get_monotonic_time(), self._pulled_sizes.copy()
         progress = dict.fromkeys(names, (0, started_at))
@@ -425,7 +425,9 @@ class BlobReplicator:
 
         def should_hedge() -> bool:
             is_writing = blob in self._shared_tasks
-            return is_writing or peers.list_replicas() != replicas or any(map(is_late, names))
+            return (
+                is_writing or peers.list_replicas() != replicas or any(map(is_late, sorted(names)))
+            )
 
         await self._run_hedged(
             blob,

@@ -6,7 +6,7 @@ while they arrived. A patch holds the rest. The result counts only if it has the
 
 import asyncio
 import bisect
-import functools
+import io
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -18,7 +18,7 @@ from secagg.coordinator.services import NodeServices
 from secagg.errors import ProtocolError
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.vector.encoding import UploadFormat
-from secagg.protocol.vector.summation import PartialSum
+from secagg.protocol.vector.summation import ByteReader, PartialSum
 from secagg.protocol.wire import BlobRef, BytesLike
 
 _MAX_PATCH_FRACTION = 0.6
@@ -74,21 +74,31 @@ class _UploadReader:
     """Reads a mirror's prefix, and then each of `parts`."""
 
     def __init__(
-        self, files: StagedRun, remainder: UploadRemainder, parts: Sequence[BytesLike]
+        self, read_mirror: ByteReader, prefix_size: int, parts: Sequence[BytesLike]
     ) -> None:
-        self._files, self._slot, self._mirrored_size = files, remainder.slot, remainder.start
-        self._offset, self._parts = 0, [memoryview(part) for part in parts]
+        self._read_mirror, self._unread_size = read_mirror, prefix_size
+        self._parts = [memoryview(part) for part in parts]
 
     def read_bytes(self, size: int) -> BytesLike:
         pieces: list[BytesLike] = []
-        if (stop := min(self._offset + size, self._mirrored_size)) > self._offset:
-            pieces.append(_read_range(self._files, self._slot, self._offset, stop))
-            size, self._offset = size - (stop - self._offset), stop
+        if mirrored_size := min(size, self._unread_size):
+            pieces.append(self._read_mirror(mirrored_size))
+            size -= mirrored_size
+            self._unread_size -= mirrored_size
         while size and self._parts:
             pieces.append(piece := self._parts[0][:size])
             size -= len(piece)
             self._parts[:1] = [rest] if (rest := self._parts[0][len(piece) :]) else []
         return pieces[0] if len(pieces) == 1 else b"".join(pieces)
+
+
+def _add_upload(
+    total: PartialSum, files: StagedRun, remainder: UploadRemainder, parts: Sequence[BytesLike]
+) -> bool:
+    """Return whether the upload is intact."""
+    with files.open_reader(remainder.slot) if remainder.start else io.BytesIO() as file:
+        reader = _UploadReader(file.read, remainder.start, parts)
+        return total.add_upload(remainder.slot, reader.read_bytes) is not None
 
 
 class MirroredSums:
@@ -122,9 +132,8 @@ class MirroredSums:
             size = item.stop - item.start
             stop = size + upload_format.get_upload_size(item.slot) - vector_size
             parts = (unread[:size], bytes(vector_size - item.stop), unread[size:stop])
-            reader, unread = _UploadReader(files, item, parts), unread[stop:]
-            add_upload = functools.partial(total.add_upload, item.slot, reader.read_bytes)
-            if await asyncio.to_thread(add_upload) is None:
+            unread = unread[stop:]
+            if not await asyncio.to_thread(_add_upload, total, files, item, parts):
                 raise ProtocolError(f"the mirror of slot={item.slot} is corrupt")
         return await asyncio.to_thread(total.pack)
 
