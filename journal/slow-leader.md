@@ -34,7 +34,11 @@ The simulated rows differ only in this change. The real "after" also has the pul
 
 **Limits.** A copy that ends before its hedge, at about 110 Mbps between regions, is compared with nothing. Such a leader stays, and adds up to about 15 s.
 The evidence needs checkpoints, so it comes only in the uploads. A follower gets votes only as the first choice of the leader's own checkpoints.
-This was not run at full size with a slow link, where the sites on that link dominate the round.
+This was not run at full size with a slow link.
+
+**What stands in the way.** While the sites stay on the slow link, a handover does not save the round. In `replica_sweep`, whose good day takes 335 s, a leader at 250 and
+400 Mbps took 573 and 558 s and cut off 14 and 3 of 40 sites, against 577 and 573 s before. Neither caused a handover, probably because a pull's many connections take most of the link there.
+At 100 Mbps from 200 s on, the handover came after 65 s, and the round took 445 s. A verdict on a link still ends once the idle link passes its probes.
 
 **A wrong result.** The first simulation deposed a leader at 100 Mbps before the change too. Each connection of a pull had queued 50 ms of bytes, which stopped the heartbeats.
 
