@@ -2,6 +2,10 @@
 
 import asyncio
 import contextlib
+import math
+
+import pytest
+from msgspec.structs import replace
 
 from secagg.coordinator import blob_pull
 from secagg.coordinator.blob_pull import PullReceiver
@@ -92,9 +96,22 @@ def test_sum_is_downloaded_if_its_rebuild_fails_stalls_or_is_wrong(monkeypatch):
         assert len(trace.download_phases) >= 3
 
 
-def test_download_competes_at_once_with_a_long_rebuild(monkeypatch):
+@pytest.mark.parametrize("download_seconds", [math.inf, 1.0], ids=["unmeasured", "fast_path"])
+def test_long_rebuild_delays_no_download(monkeypatch, download_seconds):
+    store_sum, builds = PullReceiver._store_sum, []
+
+    def store_with_duration(receiver, blob, derived, builder):
+        derived = replace(derived, download_seconds=download_seconds)
+        return store_sum(receiver, blob, derived, builder)
+
+    def stall_build(*arguments):
+        builds.append(arguments)
+        return asyncio.Future()
+
     with open_second_upload_phase(monkeypatch) as trace:
         monkeypatch.setattr(blob_pull, "_REBUILD_BYTES_PER_SECOND", MODEL_BYTES / 10)
-        monkeypatch.setattr(MirroredSums, "build_sum", lambda *arguments: asyncio.Future())
+        monkeypatch.setattr(PullReceiver, "_store_sum", store_with_duration)
+        monkeypatch.setattr(MirroredSums, "build_sum", stall_build)
 
         assert trace.measure_publication_seconds() < 3
+        assert bool(builds) == math.isinf(download_seconds)

@@ -49,6 +49,7 @@ _PULL_LOCK = BlobRef(attempt=0, digest=bytes(DIGEST_BYTES), size=0)
 _MAX_REPAIR_PAUSE_SECONDS = 10.0
 _POLL_SECONDS = 0.1
 _REBUILD_BYTES_PER_SECOND = 1e9
+_HEDGE_FACTOR = 2
 _MAX_REBUILD_SECONDS = 0.5
 """A fast path may deliver the sum sooner than a longer rebuild, so a download competes at once."""
 
@@ -87,6 +88,8 @@ class DerivedSum(Document, frozen=True):
     remainders: tuple[UploadRemainder, ...]
     patch_size: int
     patch_offer_id: int = 0
+    download_seconds: float = math.inf
+    """What this replica needed for the sender's last whole sum."""
 
 
 class SumPatch(NamedTuple):
@@ -143,10 +146,12 @@ async def write_batches(
 
 
 async def _consume_batches(
-    batches: AsyncIterator[Sequence[BytesLike]], consume: Callable[[Sequence[BytesLike]], None]
+    batches: AsyncIterator[Sequence[BytesLike]],
+    consume: Callable[[Sequence[BytesLike]], None],
+    first_batch: Sequence[BytesLike] | None = None,
 ) -> None:
     """A thread consumes each batch while the next one arrives."""
-    batch = await anext(batches, None)
+    batch = await anext(batches, None) if first_batch is None else first_batch
     while batch is not None:
         task = asyncio.create_task(run_in_thread_to_completion(functools.partial(consume, batch)))
         try:
@@ -204,29 +209,37 @@ class PullReceiver:
             await write_batches(self.store, blob.attempt, blob.digest, items)
 
     async def _store_sum(self, blob: BlobRef, derived: DerivedSum, builder: SumBuilder) -> None:
-        batches = self._iterate_offer(derived.patch_offer_id, derived.patch_size)
-        async with contextlib.aclosing(batches):
-            patch = b"".join([piece async for batch in batches for piece in batch])
-        has_failed = asyncio.Event()
+        """Start with the way that is probably faster. The other one competes if that is late."""
+        rebuild_seconds = (len(derived.remainders) + 2) * blob.size / _REBUILD_BYTES_PER_SECOND
+        prefers_download = derived.download_seconds < _HEDGE_FACTOR * rebuild_seconds
+        has_patch, has_failed = asyncio.Event(), asyncio.Event()
 
         async def iterate_result() -> AsyncIterator[list[BytesLike]]:
+            batches = self._iterate_offer(derived.patch_offer_id, derived.patch_size)
+            async with contextlib.aclosing(batches):
+                patch = b"".join([piece async for batch in batches for piece in batch])
+            has_patch.set()
             yield [await builder.build_sum(derived, patch)]
 
         async def rebuild_sum() -> None:
+            if prefers_download:
+                await asyncio.sleep(_HEDGE_FACTOR * derived.download_seconds)
             try:
                 await write_batches(self.store, blob.attempt, blob.digest, iterate_result())
             except (SecaggError, OSError) as error:
                 logger.warning("downloading the whole sum of attempt %d: %s", blob.attempt, error)
+                has_patch.set()
                 has_failed.set()
                 await wait_until_cancelled()
 
-        async def download_after_delay() -> None:
-            seconds = (len(derived.remainders) + 2) * blob.size / _REBUILD_BYTES_PER_SECOND
-            if seconds <= _MAX_REBUILD_SECONDS:  # It is late if the mirrors have left the cache.
-                await wait_for_event(has_failed, seconds + _MAX_REBUILD_SECONDS)
+        async def download_sum() -> None:
+            if not prefers_download:
+                await has_patch.wait()  # A download would take a slow link from the patch.
+                if rebuild_seconds <= _MAX_REBUILD_SECONDS:
+                    await wait_for_event(has_failed, rebuild_seconds + _MAX_REBUILD_SECONDS)
             await self._download_blob(blob)
 
-        await run_until_first_returns(rebuild_sum(), download_after_delay())
+        await run_until_first_returns(rebuild_sum(), download_sum())
 
     async def _store_version(self, model: DerivedModel) -> None:
         async with contextlib.AsyncExitStack() as locks, contextlib.AsyncExitStack() as stack:
@@ -244,7 +257,7 @@ class PullReceiver:
 
             @functools.cache
             def get_rebuilder() -> ModelRebuilder:
-                """The first batch loads the base, so that the download does not wait for that."""
+                """An empty first batch loads the base while the connections open."""
                 rebuilder = ModelRebuilder(self.store, model.attempt, model.base)
                 stack.push_async_callback(run_in_thread_to_completion, rebuilder.close)
                 return rebuilder
@@ -254,7 +267,9 @@ class PullReceiver:
             stack.callback(size.cancel)
             batches = self._iterate_offer(model.frames_offer_id, size)
             async with contextlib.aclosing(batches):
-                await _consume_batches(batches, lambda batch: get_rebuilder().write_frames(batch))
+                await _consume_batches(
+                    batches, lambda batch: get_rebuilder().write_frames(batch), first_batch=[]
+                )
             await size
             (summary,) = summaries
             if not await run_in_thread_to_completion(

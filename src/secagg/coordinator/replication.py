@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 from collections import Counter
 from collections.abc import (
     AsyncGenerator,
@@ -114,6 +115,8 @@ class BlobReplicator:
         self._replications: dict[BlobRef, asyncio.Task[None]] = {}
         self._pulled_sizes: Counter[str] = Counter()
         """The bytes that each replica has pulled, by name."""
+        self._last_pulls: dict[str, tuple[int, float]] = {}
+        """The size and the seconds of each replica's last pull of a large, whole blob, by name."""
 
     def select_job(self, job: str, directory: Path) -> "BlobReplicator":
         """Return the replicator of `job`, whose blobs are in `directory` on every node."""
@@ -669,9 +672,20 @@ class BlobReplicator:
                 derived = None
                 if patch is not None:
                     offer = self.offers.offer_stream(wrap_bytes(blob.attempt, patch.data))
-                    derived = replace(patch.derived, patch_offer_id=stack.enter_context(offer))
-                stream = wrap_bytes(blob.attempt, data)
+                    size, seconds = self._last_pulls.get(replica.name, (0, math.inf))
+                    derived = replace(
+                        patch.derived,
+                        patch_offer_id=stack.enter_context(offer),
+                        download_seconds=seconds if size == blob.size else math.inf,
+                    )
+                stream, started_at = wrap_bytes(blob.attempt, data), get_monotonic_time()
                 if await self._request_pull(replica, stream, blob=blob, derived_sum=derived):
+                    if (
+                        derived is None
+                        and blob.size >= self._last_pulls.get(replica.name, (0,))[0] / 2
+                    ):
+                        seconds = get_monotonic_time() - started_at
+                        self._last_pulls[replica.name] = (blob.size, seconds)
                     return
         await self._send_blob(replica, blob, data)
 
