@@ -32,3 +32,12 @@ def test_removed_node_hides_no_queue():
     latencies.keep_paths({"a"})
 
     assert latencies.is_link_full
+
+
+def test_neither_jitter_nor_one_handshake_is_a_standing_queue():
+    latencies, results = PathLatencies(), []
+    for seconds in (0.14, 0.25, 0.25, 0.45, 0.45):
+        latencies.record_latency("replica-2", seconds)
+        results.append(latencies.has_standing_queue)
+
+    assert results == [False, False, False, False, True]

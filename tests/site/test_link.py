@@ -48,6 +48,7 @@ def create_link(upload_rate=0):
         changed=Notifier(),
         send_report=AsyncMock(),
         move_to_next_node=Mock(),
+        is_node_slow=False,
     )
     site_link = link.Link(connection, SiteObserver())
     site_link.upload.estimator.add_lower_bound(upload_rate, get_monotonic_time())
@@ -412,3 +413,11 @@ def test_transfer_that_an_overloaded_site_delays_gives_no_upper_bound(is_blockin
 
     assert 0 < uplink.rate < SLOW_RATE
     assert math.isfinite(uplink.estimator.max_rate) == has_upper_bound
+
+
+def test_slow_node_neither_lowers_the_rate_nor_proves_a_slow_link(transfers):
+    transfers.direction._connection.is_node_slow = True
+    transfers.run_transfer(lambda _: 0.8, size=0.8 * 100 * SLOW_RATE)
+
+    assert transfers.direction.rate == SLOW_RATE
+    assert transfers.link.get_report_fields()["may_have_fast_link"]

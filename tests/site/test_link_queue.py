@@ -54,7 +54,7 @@ class Site:
 class Job(SiteObserver):
     """Stands in for one job's connection and for its node."""
 
-    heartbeat_seconds = 3.0
+    heartbeat_seconds, is_node_slow = 3.0, False
 
     def __init__(self, seconds, deadline, start=0.0, admitted_at=0.0, stall=(math.inf, math.inf)):
         self.size, self.deadline, self.start = int(seconds * RATE), deadline, start

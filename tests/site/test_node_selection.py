@@ -86,3 +86,27 @@ def test_return_to_a_stalled_node_waits_for_the_delay_or_its_restart(is_announce
     site.rebalance(999.0 if is_announced_again else 1000.0)
 
     assert site.node == home_node
+
+
+def test_lower_weight_moves_only_that_nodes_sites_and_leaves_it_its_share():
+    sites = [SimulatedSite(f"site-{index}") for index in range(900)]
+    initial_nodes = [site.node for site in sites]
+    for site in sites:
+        site.selector.set_weights({ENDPOINTS[0].name: 0.25})
+
+    assert count_sites(sites, 0.0) == pytest.approx([100, 400, 400], abs=35)
+    left_nodes = {old for old, site in zip(initial_nodes, sites, strict=True) if site.node != old}
+    assert left_nodes == {ENDPOINTS[0]}
+
+
+def test_site_with_a_slow_link_uses_a_slow_node_only_if_it_reaches_no_other():
+    for index in range(100):
+        selector = SimulatedSite(f"site-{index}").selector
+        selector.set_weights({ENDPOINTS[0].name: 0.4})
+        for failed_endpoints, is_expected_to_stay in (((), False), (ENDPOINTS[1:], True)):
+            for endpoint in failed_endpoints:
+                selector.record_failure(endpoint.name, 0.0)
+            home = selector.select_home_node(
+                ENDPOINTS[0], DELAY_SECONDS, 1.0, avoids_slow_nodes=True
+            )
+            assert (home == ENDPOINTS[0]) == is_expected_to_stay

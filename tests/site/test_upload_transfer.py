@@ -22,7 +22,7 @@ UPLOAD = b"masked upload"
 class Cluster(SiteObserver):
     """Stands in for a site's `Connection`, its HTTP client and its observer."""
 
-    heartbeat_seconds, status = 0.001, None
+    heartbeat_seconds, status, is_node_slow = 0.001, None, False
 
     def __init__(self):
         self.client, self.changed = self, Notifier()

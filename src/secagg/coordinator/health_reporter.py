@@ -45,6 +45,11 @@ class HealthReporter:
     def set_measurements(self, **values: Any) -> None:
         self.report = replace(self.report, **values)
 
+    @property
+    def has_standing_queue(self) -> bool:
+        """An idle cluster's last probes may be minutes old."""
+        return not self._is_idle and self.latencies.has_standing_queue
+
     def set_idle(self, is_idle: bool) -> None:
         """Only a slow probe needs the rates, so an idle core's report stays unchanged."""
         if is_idle != self._is_idle:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from secagg.configuration import NodeAddress
 from secagg.protocol.health import Degradations, HealthReport
 from secagg.protocol.messages import SiteMessage
+from secagg.protocol.placement import NodeWeights
 from secagg.protocol.rounds.presence import Departure
 from secagg.protocol.rounds.site_processes import ProcessConflict, SiteProcess
 from secagg.protocol.wire import Document
@@ -69,6 +70,8 @@ class LeaderUpdate(Document, frozen=True, kw_only=True, omit_defaults=True):
     """By job."""
     nodes: tuple[NodeAddress, ...] | None = None
     """From the leader: the nodes that have linked both a core and a worker."""
+    weights: NodeWeights | None = None
+    """From the leader."""
     verdicts: Degradations | None = None
     slow_names: frozenset[str] = frozenset()
     """The replicas that store the sender's blobs much more slowly than another replica does."""

@@ -23,3 +23,13 @@ class PathLatencies:
         """A delay on only some paths is due to those peers."""
         delays = (samples[-1] - min(samples) for samples in self._samples.values())
         return min(delays, default=0.0) > _MAX_QUEUE_SECONDS
+
+    @property
+    def has_standing_queue(self) -> bool:
+        """Stricter than `is_link_full`, which a handshake or a long path's jitter also sets."""
+        return bool(self._samples) and all(map(_is_delay_lasting, self._samples.values()))
+
+
+def _is_delay_lasting(samples: deque[float]) -> bool:
+    limit_seconds = (base_seconds := min(samples)) + max(_MAX_QUEUE_SECONDS, base_seconds)
+    return samples[-1] > limit_seconds and samples[-2] > limit_seconds

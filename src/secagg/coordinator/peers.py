@@ -8,6 +8,7 @@ from secagg.configuration import NodeAddress, NodeConfig
 from secagg.coordinator.distances import Distances
 from secagg.protocol.health import Degradations
 from secagg.protocol.messages import Endpoint
+from secagg.protocol.placement import NodeWeights, is_slow_node
 from secagg.transport.client import HttpClient, LocalEndpoint
 from secagg.transport.listeners import resolve_local_host
 
@@ -24,6 +25,8 @@ class Peers:
         self.linked_nodes: Sequence[NodeAddress] = ()
         """Replicas and aggregators that follow the leader, in name order."""
         self.degradations: Degradations = {}
+        self.weights: NodeWeights = {}
+        """As the leader last published them."""
         self.unreachable_names: set[str] = set()
         """The other replicas to which this process's link has failed. A new leader still lists
         such a replica until its own timeout."""
@@ -58,6 +61,9 @@ class Peers:
         """The linked nodes that are neither degraded nor unreachable."""
         excluded_names = self.unreachable_names.union(self.degradations)
         return [node for node in self.linked_nodes if node.name not in excluded_names]
+
+    def has_low_weight(self, name: str) -> bool:
+        return is_slow_node(self.weights, name)
 
     def get_worker_endpoint(self, node: NodeAddress) -> Endpoint:
         return Endpoint(node.name, node.host, node.ports.peer)

@@ -223,6 +223,7 @@ class ReplicaLinks:
             tuple(node.endpoint for node in nodes),
             self.degradation is not None,
             tuple(self._certificates.get(node.name, b"") for node in nodes),
+            self._peers.weights,
         )
 
     def get_leader_endpoint(self) -> Endpoint:
@@ -379,7 +380,9 @@ class ReplicaLinks:
         if update.nodes is not None:
             self._nodes = self._peers.linked_nodes = update.nodes
             self._workload = None
-        if is_new or update.hints or update.nodes is not None:
+        if update.weights is not None:
+            self._peers.weights = update.weights
+        if is_new or update.hints or update.nodes is not None or update.weights is not None:
             self.changed.notify()
 
     def _drop_silent_links(self, names: frozenset[str]) -> None:

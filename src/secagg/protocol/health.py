@@ -71,6 +71,8 @@ class HealthReport(Document, frozen=True, kw_only=True, omit_defaults=True):
     """Of one download from each other node, without the time that its distance explains."""
     is_replication_stalled: bool = False
     """For `Workload.stall_seconds`, too few replicas for a majority have accepted blob bytes."""
+    is_congested: bool = False
+    """Whether the node delays its sites' transfers. It affects its weight, but no verdict."""
     certificate_expires_at: float | None = None
     """Unix seconds. It is for the status report, and affects no verdict."""
     is_refusing_sites: bool = False

@@ -139,6 +139,8 @@ class Endpoints(Message, frozen=True):
     """The site must move to another node at once."""
     certificates: tuple[bytes, ...] = ()
     """Of those nodes, in DER. Each proves its node's address."""
+    weights: dict[str, Annotated[float, msgspec.Meta(gt=0, le=1)]] = {}  # noqa: RUF012
+    """By node name: its relative share of the sites, if that is less than 1."""
 
 
 class Credentials(Message, frozen=True):

@@ -16,6 +16,8 @@ import math
 from collections.abc import Hashable
 from dataclasses import dataclass
 
+from secagg.storage.blobs import PIECE_BYTES
+
 logger = logging.getLogger(__name__)
 
 SAMPLE_SECONDS = 0.5
@@ -40,6 +42,11 @@ _FAST_RATE = 14e6
 _BURST_FACTOR = 4
 """Of the mean rate over a round: about the rate of the paced downloads after an opening."""
 _MAX_BURST_COUNT = 3 * _FAST_TRANSFERS_PER_WORKER
+_SLOWED_RATE_FRACTION = 0.7
+"""Of the stated rate."""
+_MIN_SLOWED_COUNT = 4
+_MIN_SLOWED_FRACTION = 0.75
+"""The sites' own links may explain fewer slowed transfers than either limit."""
 
 
 @dataclass
@@ -50,6 +57,8 @@ class _Transfer:
     is_exempt: bool = False
     is_unmeasured: bool = True
     byte_count: int = 0
+    lag_bytes: float = 0.0
+    """Behind `_SLOWED_RATE_FRACTION` of that rate. A worker counts only whole pieces."""
 
     @property
     def demand(self) -> float:
@@ -60,6 +69,8 @@ class _Transfer:
         if (seconds := now - self.sampled_at) < SAMPLE_SECONDS:
             return
         rate = self.byte_count / seconds
+        lag_bytes = self.lag_bytes + (_SLOWED_RATE_FRACTION * self.stated_rate - rate) * seconds
+        self.lag_bytes = min(max(lag_bytes, -PIECE_BYTES), 2 * PIECE_BYTES)
         if self.stated_rate:
             rate += (self.rate - rate) * math.exp(-seconds / ADJUSTMENT_SECONDS)
         else:
@@ -76,6 +87,8 @@ class BandwidthBudget:
 
     def __init__(self) -> None:
         self.worker_count = 0
+        self.has_grown = False
+        """At the last adjustment. Transfers that wait then show no limit of the node."""
         self._burst_count = 0
         self._max_transfer_demand = _FAST_RATE
         self._transfers: dict[Hashable, _Transfer] = {}
@@ -103,6 +116,13 @@ class BandwidthBudget:
         """Whether `adjust_rate` would change nothing."""
         is_reset = self._max_transfer_demand <= _FAST_RATE and not self._peak_throughput
         return is_reset and not (self._transfers or self._has_refused)
+
+    @property
+    def are_transfers_slowed(self) -> bool:
+        """Whether nearly all run far below their stated rates. A policer shows no other sign."""
+        stated = [item for item in self._transfers.values() if not item.is_unmeasured]
+        slowed_count = sum(item.lag_bytes > PIECE_BYTES for item in stated)
+        return slowed_count >= max(_MIN_SLOWED_COUNT, _MIN_SLOWED_FRACTION * len(stated))
 
     def _list_counted_transfers(self) -> list[_Transfer]:
         return [item for item in self._transfers.values() if not item.is_exempt]
@@ -145,6 +165,7 @@ class BandwidthBudget:
             if now - transfer.sampled_at < 2 * ADJUSTMENT_SECONDS
         }
         transfers, rate = self._list_counted_transfers(), self.rate
+        previous_demand, self.has_grown = self._max_transfer_demand, False
         if not self._has_refused:
             # The next burst has other sites, and could start all of them before the first sample.
             self._max_transfer_demand = min(self._max_transfer_demand, _FAST_RATE)
@@ -174,7 +195,7 @@ class BandwidthBudget:
         self._max_transfer_demand = max(
             rate / self._max_fast_count, _FAST_RATE / _FAST_TRANSFERS_PER_WORKER
         )
-        self._has_refused = False
+        self.has_grown, self._has_refused = self._max_transfer_demand > previous_demand, False
         logger.debug(
             "transfer_count=%d throughput=%.0f idle_fraction=%.2f is_link_full=%d budget=%.0f",
             len(self._transfers),

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from typing import Any
 
@@ -121,15 +122,19 @@ class MirrorRecovery:
         """Extend the local file of `offset` bytes, whose site has sent `sent_size` bytes.
 
         The upload waits for it. So a node is abandoned once its copy lags a stall timeout behind
-        what the site could have repeated at `site_rate`, in bytes a second.
+        what the site could have repeated at `site_rate`, in bytes a second. A slow node is
+        asked only if it has twice as much as any other, and gets one heartbeat interval in all.
         """
         files, path = self._staging.get_run(run), f"{MIRRORS_PATH}/{run.state.digest.hex()}/{slot}"
         repeat_seconds = get_transfer_seconds((sent_size - offset, site_rate))
         sizes = await self._collect_sizes(run, path, repeat_seconds)
         stall_seconds, loop = get_stall_seconds(run), asyncio.get_running_loop()
-        for node, size in sorted(sizes.items(), key=lambda item: -item[1]):
-            if size <= offset:
+        slow_nodes = {node for node in sizes if self._peers.has_low_weight(node.name)}
+        for node in sorted(sizes, key=lambda item: -sizes[item] / (2 if item in slow_nodes else 1)):
+            if (size := sizes[node]) <= offset:
                 return
+            seconds = run.attempt.settings.heartbeat_seconds if node in slow_nodes else math.inf
+            last_deadline = loop.time() + seconds
             batches = self._download_prefix(node, path, offset, size, stall_seconds)
             first_offset, first_deadline = offset, loop.time() + stall_seconds
             with contextlib.suppress(SecaggError, TimeoutError):
@@ -137,12 +142,15 @@ class MirrorRecovery:
                     while offset < size:
                         due_size = min(offset + PIECE_BYTES, size) - first_offset
                         deadline = first_deadline + get_transfer_seconds((due_size, site_rate))
-                        async with asyncio.timeout_at(deadline):
+                        async with asyncio.timeout_at(min(deadline, last_deadline)):
                             if (batch := await anext(batches, None)) is None:
                                 break
                         await asyncio.to_thread(files.append_bytes, slot, offset, batch)
                         offset += len(batch)
-                        on_progress(offset, size)
+                        if node not in slow_nodes:
+                            on_progress(offset, size)
+                    else:
+                        return
 
     async def _download_prefix(
         self, node: NodeAddress, path: str, offset: int, size: int, stall_seconds: float

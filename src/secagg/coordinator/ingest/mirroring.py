@@ -65,6 +65,7 @@ class Mirroring:
         self._failed_targets: set[str] = set()
         self._failed_kinds: set[bool] = set()
         """The values of `is_narrow` whose last update has failed."""
+        self._avoided_names: set[str] = set()
         self._expected_end = state.run.attempt.upload_deadline
 
     async def run(self) -> NoReturn:
@@ -121,7 +122,11 @@ class Mirroring:
         return self._state.run.upload_format.is_narrow(item.slot)
 
     def _select_target(self) -> NodeAddress | None:
-        return next(iter(self._services.peers.list_other_nodes()), None)
+        """A slow node's recovery changes no target, because every prefix would be sent again."""
+        peers = self._services.peers
+        nodes = peers.list_other_nodes()
+        self._avoided_names.update(node.name for node in nodes if peers.has_low_weight(node.name))
+        return min(nodes, key=lambda node: node.name in self._avoided_names, default=None)
 
     def _plan_ranges(self) -> list[MirrorRange]:
         state, follower = self._state, self._services.follower

@@ -190,6 +190,7 @@ class IngestOwner:
         meter = CpuMeter()
         while True:
             if not self._has_transfers():
+                self._services.health.set_measurements(is_congested=False)
                 await self._transfers_changed.wait_until(self._has_transfers)
                 meter = CpuMeter()
             await asyncio.sleep(ADJUSTMENT_SECONDS)
@@ -211,6 +212,20 @@ class IngestOwner:
                 )
             self._pause_prefetches(is_link_full=is_link_full)
             self._download_queue.start_transfers()
+            self._services.health.set_measurements(is_congested=self._is_congested())
+
+    def _is_congested(self) -> bool:
+        """Whether the link, the CPU or the disk delays transfers. Pacing does not count."""
+        queues = [ingest.queue for ingest in self._ingests.values()]
+        uploads, downloads = self._upload_budget, self._download_budget
+        return (
+            any(queue.is_waiting_for_disk for queue in queues)
+            or (any(queue.is_waiting_for_bandwidth for queue in queues) and not uploads.has_grown)
+            or (self._download_queue.is_waiting_for_bandwidth and not downloads.has_grown)
+            or uploads.are_transfers_slowed
+            or downloads.are_transfers_slowed
+            or self._services.health.has_standing_queue
+        )
 
     def _pause_prefetches(self, *, is_link_full: bool) -> None:
         """Both directions may share a limit, and a queue in either delays the other's ACKs.

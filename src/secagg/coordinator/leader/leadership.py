@@ -58,6 +58,7 @@ from secagg.protocol.operations import (
     ClusterStatus,
     OperatorCommand,
 )
+from secagg.protocol.placement import WeightController
 from secagg.protocol.reads import READ_INDEX_PATH, Quorum, create_read_index
 from secagg.protocol.rounds.joint_draw import JointDraw
 from secagg.protocol.rounds.state import Checkpoint, ClusterState, get_audit_key
@@ -93,6 +94,7 @@ class Leadership:
         self._ledger = ledger
         self._services, self._store, self._links = services, store, services.links
         self._hub = LinkHub(self._links, services.config.name if services.is_read_only else None)
+        self._weights = WeightController()
         self._judge = Judge([replica.name for replica in services.config.replicas])
         self._aggregators = AggregatorRegistry(services, self._hub)
         self._confirmation = TermConfirmation(ledger, services.peers)
@@ -289,7 +291,20 @@ class Leadership:
             hub.set_verdicts(self._judge.verdicts)
             progress = self._services.blobs.progress
             hub.set_slow_names(progress.list_slow_names(links.workload.round_seconds))
+            self._adjust_weights(judge_time)
             hub.tick()
+
+    def _adjust_weights(self, now: float) -> None:
+        hub, peers = self._hub, self._services.peers
+        names = {node.name for node in hub.list_nodes()}.difference(peers.degradations)
+        samples = {name: item for name, item in hub.collect_samples().items() if name in names}
+        is_leader = peers.leader_name == peers.config.name
+        published = hub.weights if is_leader else peers.weights
+        weights = self._weights.adjust_weights(published, samples, self._links.workload, now)
+        if is_leader and weights != published:
+            text = ", ".join(f"{name}={weights.get(name, 1):.2f}" for name in sorted(names))
+            logger.info("the weights of the nodes are now %s", text)
+        hub.set_weights(weights if is_leader else published)
 
     async def _log_degradations(self) -> NoReturn:
         peers = self._services.peers

@@ -27,6 +27,7 @@ from secagg.errors import FormatVersionError
 from secagg.logs import warn_once
 from secagg.protocol.health import Degradations, HealthReport, NodeSample
 from secagg.protocol.messages import Report
+from secagg.protocol.placement import NodeWeights
 from secagg.protocol.wire import decode, decode_message, encode
 
 logger = logging.getLogger(__name__)
@@ -80,6 +81,7 @@ class LinkHub:
         self.spent_rhos: dict[int, float] = {}
         """Those of `EventBatch.spent_rhos` that the leader's account has not yet taken."""
         self.suspected_names: Collection[str] = ()
+        self.weights: NodeWeights = {}
         self._own_links, self._clock = own_links, own_links.clock
         self._verdicts: Degradations = {}
         self._slow_names: frozenset[str] = frozenset()
@@ -178,6 +180,12 @@ class LinkHub:
             self._slow_names = names
             self._wake_senders()
 
+    def set_weights(self, weights: NodeWeights) -> None:
+        if weights != self.weights:
+            self.weights = weights
+            if self._epoch:
+                self._wake_senders()
+
     def _wake_senders(self, links: Iterable[Link] | None = None) -> None:
         now, tick_seconds = self._clock.get_time(), self._own_links.tick_seconds
         for link in self.links if links is None else links:
@@ -271,7 +279,7 @@ class LinkHub:
         return websocket
 
     async def _send_updates(self, link: Link, websocket: web.WebSocketResponse) -> None:
-        verdicts = sent_certificates = sent_nodes = None
+        verdicts = sent_certificates = sent_nodes = sent_weights = None
         sent_hints: dict[str, Hints] = {}
         # `_states` of a replica that does not lead date from the last election.
         new_states = self._states if self._epoch else self._own_links.encoded_states or self._states
@@ -280,6 +288,7 @@ class LinkHub:
                 link.should_send.clear()
                 certificates = (self._epoch, dict(self.certificates)) if self._epoch else None
                 nodes = (self._epoch, self._nodes) if self._epoch else None
+                weights = (self._epoch, self.weights) if self._epoch else None
                 hints = self._worker_hints if link.hello.is_worker else self._hints
                 update = LeaderUpdate(
                     epoch=self._epoch,
@@ -290,12 +299,13 @@ class LinkHub:
                     states=tuple(new_states.values()),
                     hints=_select_changed(hints, sent_hints),
                     nodes=None if nodes in (None, sent_nodes) else self._nodes,
+                    weights=None if weights in (None, sent_weights) else self.weights,
                     verdicts=None if self._verdicts is verdicts else self._verdicts,
                     slow_names=self._slow_names,
                     certificates=None if certificates == sent_certificates else self.certificates,
                 )
                 sent_certificates = certificates
-                sent_nodes = nodes
+                sent_nodes, sent_weights = nodes, weights
                 sent_states = dict(self._states)
                 sent_hints = dict(hints)
                 verdicts = self._verdicts

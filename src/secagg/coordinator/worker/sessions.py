@@ -496,9 +496,12 @@ class SessionHub:
                     session.should_send.set()
 
     def _update_endpoints(self) -> None:
-        """Sites learn of a change with their next status; those of a degraded node, at once."""
+        """Sites learn of a change with their next status; those of a failing node, at once."""
         endpoints = self._follower.links.create_endpoints_message()
         if endpoints != self._endpoints:
+            name, previous = self._follower.links.config.name, self._endpoints
+            if endpoints.weights.get(name, 1.0) < previous.weights.get(name, 1.0):
+                self._wake_senders()
             self._endpoints = endpoints
             self._revision += 1
             if endpoints.is_sender_degraded:

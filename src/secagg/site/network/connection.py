@@ -4,6 +4,9 @@ A session is replaced, not closed, when its node is silent, has no leader or let
 If every node is merely busy, the old session answers first, and nothing is repeated; see
 journal/overload.md.
 
+A site follows the nodes' weights even during an attempt, if its jobs gain by that. It then keeps
+its session until the next one is open, so a node that it cannot reach costs it no time.
+
 A TLS handshake costs a node about ten heartbeats, so reconnecting sites would keep a cluster
 overloaded. The timeout therefore grows while no node completes a handshake, and idle sites retry
 less often than sampled ones.
@@ -116,6 +119,7 @@ class Connection:
         self._stall_cause: str | None = None
         """A suspicion that no heartbeat ends, because it concerns the requests."""
         self._suspicion_changed = Notifier()
+        self._placement_changed = Notifier()
         self._next_session: Session | None = None
         """The open replacement of `_websocket`."""
 
@@ -165,6 +169,10 @@ class Connection:
     def max_moves_per_job(self) -> float:
         """In each of its attempts, a job that shares the connection may try every node once."""
         return len(self._nodes.endpoints) if len(self._jobs) > 1 else math.inf
+
+    @property
+    def is_node_slow(self) -> bool:
+        return self._nodes.is_slow(self._endpoint.name)
 
     def move_to_next_node(self) -> None:
         self._nodes.record_failure(self._endpoint.name, get_monotonic_time())
@@ -362,6 +370,7 @@ class Connection:
                     self._receive_messages(websocket),
                     self._send_heartbeats(),
                     self._replace_suspected_session(),
+                    self._follow_weights(),
                     self.changed.wait_until(lambda: self._move_count != move_count),
                 )
         except NodeBehindError:
@@ -453,15 +462,50 @@ class Connection:
         # While a duplicated site moves, its other process would pass for the only one.
         if not is_sampled and not status.is_duplicated:
             self._rebalance()
+        else:
+            self._placement_changed.notify()
 
     def _apply_endpoints(self, message: Endpoints) -> None:
         self._nodes.set_announced_nodes(self._select_endpoints(message), get_monotonic_time())
+        self._nodes.set_weights(message.weights)
+        self._placement_changed.notify()
         if message.is_sender_degraded:
             raise UnavailableError(f"{self._endpoint.name} is degraded")
 
-    def _rebalance(self) -> None:
-        home = self._nodes.select_home_node(
-            self._endpoint, 5 * self._reply_seconds, get_monotonic_time()
+    def _select_home_node(self) -> Endpoint:
+        return self._nodes.select_home_node(
+            self._endpoint,
+            5 * self._reply_seconds,
+            get_monotonic_time(),
+            avoids_slow_nodes=any(job.has_slow_link() for job in self._jobs.values()),
         )
-        if home != self._endpoint:
+
+    def _rebalance(self) -> None:
+        if (home := self._select_home_node()) != self._endpoint:
             self._move_to(home)
+
+    def _should_follow_weights(self) -> bool:
+        if self._suspicion or any(item.is_duplicated for item in self._list_statuses()):
+            return False
+        return any(job.gains_by_move() for job in self._jobs.values())
+
+    async def _follow_weights(self) -> None:
+        """Return once `_next_session` is open. An upload on a slow node may starve at any time."""
+        while self._next_session is None:
+            await self._placement_changed.wait(self._reply_seconds if self.is_node_slow else None)
+            if not self._should_follow_weights():
+                continue
+            if (home := self._select_home_node()) != self._endpoint:
+                await run_until_first_returns(
+                    self._open_home_session(home),
+                    self._suspicion_changed.wait_until(lambda: self._suspicion),
+                )
+
+    async def _open_home_session(self, home: Endpoint) -> None:
+        try:
+            session = await self._opener.open_unhedged_session(home, self._reply_seconds)
+        except (UnavailableError, RequestError) as error:
+            logger.debug("cannot move to %s: %s", home.name, error)
+            self._nodes.record_failure(home.name, get_monotonic_time())
+        else:
+            self._next_session = session

@@ -62,6 +62,9 @@ class _SharedConnection(Protocol):
     @property
     def max_moves_per_job(self) -> float: ...
 
+    @property
+    def is_node_slow(self) -> bool: ...
+
     def move_to_next_node(self) -> None: ...
 
 
@@ -93,6 +96,9 @@ class JobConnection:
         """Unverified, the newest last."""
         self.is_ahead = False
         """Whether the job is suspended, because the nodes lack a version that the site has seen."""
+        self.has_slow_link: Callable[[], bool] = lambda: False
+        self.gains_by_move: Callable[[], bool] = lambda: False
+        """Whether a node with a better rank is worth a move now. The job's `Link` sets both."""
         self._suspension_cause: str | None = None
         self._connection = connection
         self._guard = guard
@@ -111,6 +117,10 @@ class JobConnection:
     @property
     def report_seconds(self) -> float:
         return max(self.heartbeat_seconds, self.status.quiet_seconds if self.status else 0.0)
+
+    @property
+    def is_node_slow(self) -> bool:
+        return self._connection.is_node_slow
 
     async def call(self, operation: Callable[[Endpoint], Coroutine[Any, Any, ResultT]]) -> ResultT:
         return await self._connection.call(operation, self.move_to_next_node)

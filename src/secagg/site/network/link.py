@@ -10,7 +10,8 @@ A slow node lowers the rates that its sites measure. So a site that joins an att
 uplink probes it again, unless its last uploads agree.
 
 A transfer that falls far below the previous rate continues on a new connection, once, and on
-another node if the rest would be slow. The abandoned connection does not lower the rate.
+another node if the rest would be slow. The abandoned connection does not lower the rate, and
+neither does a node that the leader has found slow.
 
 The jobs of a site share one estimate for each direction. One transfer at a time measures it, and
 counts the bytes of all jobs.
@@ -127,8 +128,10 @@ class DirectionState:
         """The job whose transfer uses `estimator`."""
         self.byte_count = 0
         """Of all transfers. A probe during which it grows did not have the whole link."""
-        self.admitted_upload_count = 0
-        """Of the uploads that the current node has admitted, and that are not yet committed."""
+        self.admitted_uploads: list[tuple[int, Callable[[], int]]] = []
+        """The size and bytes left of each uncommitted one that the current node has admitted."""
+        self.slow_node_sample: tuple[float, int] | None = None
+        """The time and `byte_count` since which those uploads' rate on a slow node is measured."""
 
 
 class LinkState:
@@ -253,15 +256,33 @@ class Direction:
     @property
     def has_admitted_upload(self) -> bool:
         """Whether a change of nodes would discard bytes that any job has sent."""
-        return self._state.admitted_upload_count > 0
+        return bool(self._state.admitted_uploads)
 
     @contextlib.contextmanager
-    def record_admission(self) -> Iterator[None]:
-        self._state.admitted_upload_count += 1
+    def record_admission(self, size: int, get_bytes_left: Callable[[], int]) -> Iterator[None]:
+        self._state.admitted_uploads.append(upload := (size, get_bytes_left))
         try:
             yield
         finally:
-            self._state.admitted_upload_count -= 1
+            self._state.admitted_uploads.remove(upload)
+            self._state.slow_node_sample = None
+
+    def should_move_uploads(self, *, is_mirrored: bool) -> bool:
+        """Whether the admitted uploads end sooner on another node than on this slow one.
+
+        That node copies their prefixes. Without a mirror it may fail to, so the gain must pay for a
+        repetition.
+        """
+        state, now = self._state, get_monotonic_time()
+        bytes_left = sum(get_bytes_left() for _, get_bytes_left in state.admitted_uploads)
+        if bytes_left <= _BUFFERED_BYTES or is_mirrored:
+            return bytes_left > _BUFFERED_BYTES
+        sampled_at, byte_count = state.slow_node_sample or (now, state.byte_count)
+        state.slow_node_sample = (sampled_at, byte_count)
+        if now < sampled_at + self._get_stall_seconds():
+            return False
+        rate = (state.byte_count - byte_count) / (now - sampled_at)
+        return bytes_left * self.rate > rate * sum(size for size, _ in state.admitted_uploads)
 
     async def wait_for_turn(self, size: int, *, is_background: bool = False) -> None:
         transfer = self._background if is_background else self._transfer
@@ -272,6 +293,13 @@ class Direction:
         self._state.byte_count += byte_count
         if self._state.measurer is not None:
             self.estimator.add_bytes(byte_count, get_monotonic_time())
+            self._discount_slow_node()
+
+    def _discount_slow_node(self) -> None:
+        """A transfer with a slow node gives only a lower bound of the link's rate."""
+        if self._connection.is_node_slow:
+            self.estimator.add_local_delay(math.inf)
+            self.estimator.discard_transfer()
 
     def add_local_delay(self, seconds: float) -> None:
         if self._state.measurer is self:
@@ -340,9 +368,11 @@ class Direction:
         except asyncio.CancelledError:
             if is_replacement and state.measurer is self:
                 self.estimator.abandon_transfer(CHUNK_BYTES, get_monotonic_time())
+                self._discount_slow_node()
             raise
         if state.measurer is self:
             self.estimator.finish_transfer(get_monotonic_time())
+            self._discount_slow_node()
             state.transfer_rates.append(self.estimator.rate)
         self._interrupted_at_node = None
 
@@ -406,7 +436,7 @@ class Direction:
                 if not self.needs_probes or self._state.queue.is_busy:
                     return
                 rate, proven_rate, max_rate, is_preliminary, marginal_rate = await anext(probes)
-                if self._state.byte_count != byte_count:
+                if self._state.byte_count != byte_count or self._connection.is_node_slow:
                     max_rate = math.inf
                 # Each direction has half of the time, and the link may become slower.
                 is_fast = not is_slow(
@@ -481,6 +511,15 @@ class Link:
             self._has_other_pending_upload,
             is_buffered=True,
         )
+        connection.has_slow_link = lambda: self.is_slow
+        connection.gains_by_move = self._gains_by_move
+
+    def _gains_by_move(self) -> bool:
+        """A round waits for a slow link, so no transfer on it is interrupted for balance alone."""
+        is_node_slow = self._connection.is_node_slow
+        if self.upload.has_admitted_upload:
+            return is_node_slow and self.upload.should_move_uploads(is_mirrored=self.is_slow)
+        return is_node_slow or (self._get_pending_upload_size() > 0 and not self.is_slow)
 
     def set_deadline(self, run: bytes, seconds_left: float) -> None:
         if run != self._run and self.is_slow and (status := self._connection.status):

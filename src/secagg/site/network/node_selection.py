@@ -1,9 +1,14 @@
-"""Which node a site uses. Rendezvous hashing spreads the sites evenly over the healthy nodes."""
+"""Which node a site uses. Weighted rendezvous hashing spreads the sites over the healthy nodes.
 
+A change of one weight moves only sites to or from that node, and no more than its share requires.
+"""
+
+import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from secagg.protocol.messages import Endpoint
+from secagg.protocol.placement import is_slow_node
 from secagg.protocol.wire import compute_digest
 
 _RETURN_DELAY_FACTOR = 4
@@ -14,6 +19,7 @@ class NodeSelector:
     def __init__(self, site_id: str, configured_endpoints: Sequence[Endpoint]) -> None:
         self._site_id, self._configured_endpoints = site_id, configured_endpoints
         self._announced_names: frozenset[str] = frozenset()
+        self._weights: Mapping[str, float] = {}
         self._suspected_at: dict[str, float] = {}
         self._return_counts: Counter[str] = Counter()
         self._earliest_returns: dict[str, float] = {}
@@ -23,11 +29,20 @@ class NodeSelector:
     def _rank_endpoints(self, endpoints: Sequence[Endpoint]) -> list[Endpoint]:
         return sorted(
             endpoints,
-            key=lambda item: (
-                item.name not in self._announced_names,
-                compute_digest(f"{self._site_id}/{item.name}".encode()),
-            ),
+            key=lambda item: (item.name not in self._announced_names, self._get_score(item.name)),
         )
+
+    def _get_score(self, name: str) -> float:
+        """An exponential variate. Each node has the lowest in proportion to its weight."""
+        digest = compute_digest(f"{self._site_id}/{name}".encode())
+        return -math.log1p(-int.from_bytes(digest[:6]) / 2**48) / self._weights.get(name, 1.0)
+
+    def is_slow(self, name: str) -> bool:
+        return is_slow_node(self._weights, name)
+
+    def set_weights(self, weights: Mapping[str, float]) -> None:
+        self._weights = weights
+        self.endpoints = self._rank_endpoints(self.endpoints)
 
     def set_announced_nodes(self, endpoints: Sequence[Endpoint], now: float) -> None:
         names = frozenset(endpoint.name for endpoint in endpoints)
@@ -65,12 +80,22 @@ class NodeSelector:
     def _get_suspected_at(self, endpoint: Endpoint) -> float:
         return self._suspected_at.get(endpoint.name, float("-inf"))
 
-    def select_home_node(self, current: Endpoint, min_delay_seconds: float, now: float) -> Endpoint:
+    def select_home_node(
+        self,
+        current: Endpoint,
+        min_delay_seconds: float,
+        now: float,
+        *,
+        avoids_slow_nodes: bool = False,
+    ) -> Endpoint:
         """Return the most preferred announced node, for a site that can move at no cost.
 
         A suspected node is skipped for `min_delay_seconds`, and longer after each failed return.
         """
-        for endpoint in self.endpoints[: len(self._announced_names)]:
+        announced = self.endpoints[: len(self._announced_names)]
+        if avoids_slow_nodes:
+            announced.sort(key=lambda item: self.is_slow(item.name))
+        for endpoint in announced:
             exponent = min(self._return_counts[endpoint.name], _MAX_RETURN_DELAY_EXPONENT)
             delay_seconds = min_delay_seconds * _RETURN_DELAY_FACTOR**exponent
             is_eligible = now >= self._get_suspected_at(endpoint) + delay_seconds
@@ -79,6 +104,6 @@ class NodeSelector:
                     del self._return_counts[endpoint.name]
                 break
             if is_eligible and now >= self._earliest_returns.get(endpoint.name, now):
-                self._return_counts[endpoint.name] += 1
+                self._return_counts[endpoint.name] += endpoint.name in self._suspected_at
                 return endpoint
         return current

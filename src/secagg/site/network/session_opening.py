@@ -43,6 +43,20 @@ class SessionOpener:
         self._timeout_factor = 1
         """Doubles with each timeout, because a busy node may need longer for every handshake."""
 
+    async def _connect(
+        self, endpoint: Endpoint, timeout_seconds: float | None = None
+    ) -> aiohttp.ClientWebSocketResponse:
+        return await self._client.connect_websocket(
+            endpoint,
+            f"/v1/session?{urlencode(self._query, doseq=True)}",
+            timeout_seconds=timeout_seconds,
+            max_message_bytes=MAX_NODE_MESSAGE_BYTES,
+        )
+
+    async def open_unhedged_session(self, endpoint: Endpoint, reply_seconds: float) -> Session:
+        """For a site that still has a session. A failure changes no timeout of `open_session`."""
+        return endpoint, await self._connect(endpoint, max(5.0, 3 * reply_seconds))
+
     async def open_session(
         self,
         endpoints: Sequence[Endpoint],
@@ -69,12 +83,7 @@ class SessionOpener:
         sessions: list[Session] = []
 
         async def connect_node(endpoint: Endpoint) -> None:
-            websocket = await self._client.connect_websocket(
-                endpoint,
-                f"/v1/session?{urlencode(self._query, doseq=True)}",
-                timeout_seconds=None,
-                max_message_bytes=MAX_NODE_MESSAGE_BYTES,
-            )
+            websocket = await self._connect(endpoint)
             sessions.append((endpoint, websocket))
 
         async def connect_later(

@@ -105,7 +105,7 @@ class UploadTransfer:
         """Send what the node lacks, and repeat that if it loses the upload."""
         await self._uplink.wait_for_turn(self.bytes_left)
         progress = await self._get_progress(endpoint)
-        with self._uplink.record_admission():
+        with self._uplink.record_admission(self._upload.size, lambda: self.bytes_left):
             while True:
                 with contextlib.suppress(PreemptedError):
                     if progress is not None:
