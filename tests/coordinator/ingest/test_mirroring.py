@@ -56,6 +56,7 @@ class Node:
                 leader_name=None,
                 distances=self.distances,
                 list_other_nodes=lambda: self.other_nodes,
+                has_low_weight=lambda name: False,
                 get_core_endpoint=lambda node: node,
             ),
         )
