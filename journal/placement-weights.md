@@ -49,7 +49,28 @@ All figures are of the scaled job in virtual time, unless they say otherwise. It
 
 ## Results
 
-RESULTS
+Virtual time, seed 0, the second round of `tests.deterministic.replica_sweep`. No live site was cut off afterwards. The sites send 41.3 GB on a good day.
+The later column also has the changes of the leader's handover and of the replication, so only the followers' links show the gain of the weights by itself.
+
+| Point | At 3a48a5dd, s | With weights, s | GB from the sites | Moves of 60 sites |
+| --- | --- | --- | --- | --- |
+| No fault | 335 | 335 | 41.3 | 0 |
+| `follower:link=700` | 336 | 336 | 41.3 | 14 |
+| `follower:link=250` | 424 | 338 | 41.3 | 14 |
+| `follower:link=150` | 480 | 340 | 41.4 | 13 |
+| `follower:link=250@200` | 371 | 339 | 41.3 | 13 |
+| `follower:link=50@250` | 346 | 345 | 42.7 | 14 |
+| `follower:link=50@200` | | 368, on an earlier commit | 44.4 | 14 |
+| `follower:mibps=20` | | 339 | 43.0 | 15 |
+| `follower:cpu=300` | 340 | 341 | 41.3 | 14 |
+| `leader:link=400` | 573; 4 cut off | 340 | 41.5 | 22 |
+| `leader:link=250` | 577; 11 cut off | 342 | 41.5 | 22 |
+| `leader:link=100@300` | 393 | 346 | 41.3 | 11 |
+| `leader:cut=200@330` | 345 | 345 | 41.3 | 27 |
+
+One unpaired run at full size, on a loaded machine and in one region, had a follower at 250 Mbps throughout its second round. That round took 403 s, where its links need 382,
+and cut off no site; an earlier run without weights took 537 s. The first round took 397 s. This run preceded the present signals of congestion, and showed two of the failures above.
+**The present signals have run only in virtual time.**
 
 ## What stands in the way
 
