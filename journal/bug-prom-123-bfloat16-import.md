@@ -6,4 +6,4 @@
 - **Fix:** The site's agent imports it before it connects. It cannot know the models of its jobs by then, so it always does.
 - **Cost:** 0.6 to 1 s of CPU at each start of a site. Commands and nodes still import it on demand: a node has its own cores, and a slower restart would lengthen every outage.
 - **Test:** `test_site_loads_bfloat16_before_it_connects`.
-- **Later:** The cost was that of `ml_dtypes` 0.7.0 alone, which is now excluded; see [the cost of the fixes](cost-of-the-fixes.md). The early import stays.
+- **Later:** Only `ml_dtypes` 0.7.0 has that cost. [The cost of the fixes](cost-of-the-fixes.md) says why it is not excluded.

@@ -23,14 +23,14 @@ The median of both rounds' coordinator CPU is 412 against 410 core-seconds. So t
 The rounds' medians are 3% longer, within or near the spread. A site uses about 45 ms (3%) more, which fits its new check of its own report shares and its digest of the trained model.
 [Samples of 6,000](large-sample-setup.md) recovered 15 ms of that. The coordinator's CPU was left alone.
 
-## A site's start: removed
+## A site's start: 0.8 s, kept
 
 The fix of PROM-123 imports `ml_dtypes` before a site connects. `perf` put that time into NumPy's `PyUFunc_AddLoop`, which compares each new loop with all earlier ones.
 
 | Option | CPU time of the import | Verdict |
 | --- | --- | --- |
-| `ml_dtypes` 0.7.0 | 770 ms | Excluded in `pyproject.toml` |
-| 0.6.0; 0.5.4 | 6 ms; 6 ms | 0.6.0 is in the lock files. The early import stays, in case a later release is slow too. |
+| `ml_dtypes` 0.7.0 | 770 ms | Kept. 8fab3de1 excluded it, and was undone. |
+| 0.6.0; 0.5.4 | 6 ms; 6 ms | Rejected: 0.6.0 rounds float64 to bfloat16 twice, and speed is never bought with accuracy. A site starts once, and runs for weeks. |
 | Import only if the stored model has bfloat16 | Not built | A new site, or a changed model, would bring PROM-123 back. |
 
 One behavior differs: 0.7.0 rounds float64 to bfloat16 directly, and earlier releases round through float32. Casts from float32 and to float64 were equal in all three, for every bfloat16 value, the midpoints and a million random values.

@@ -24,7 +24,3 @@ def test_flower_that_requires_cryptography_below_45_is_excluded():
     metadata = tomllib.loads((Path(__file__).parents[1] / "pyproject.toml").read_text())
     [requirement] = metadata["project"]["optional-dependencies"]["flower"]
     assert "1.26.0" not in Requirement(requirement).specifier
-
-
-def test_ml_dtypes_with_the_slow_import_is_excluded():
-    assert "0.7.0" not in Requirement(get_requirement("ml-dtypes")).specifier

@@ -43,7 +43,7 @@ DTYPE_NAMES = {
 
 
 def import_ml_dtypes() -> Any:
-    """The import of release 0.7.0 takes 0.8 s, and a later one may too, so it is on demand.
+    """The import takes as long as all others together, so commands pay only for bfloat16 models.
 
     It holds the GIL, so a site calls this before it connects and owes heartbeats.
     """
