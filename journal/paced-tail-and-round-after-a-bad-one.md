@@ -21,7 +21,7 @@ With the first horizon, the next round took 364 to 369 s after a slow, cut-off o
 | What a bad round leaves | Finding |
 | --- | --- |
 | An early plan | It did not recur in any run. |
-| Lowered upload rates | **Fixed.** Nothing measured an uplink again before the plan. Fast sites then counted as narrow, and spent the slow sites' noise budget: one more bit, or 11 s, in the sweep, and three bits in `test_round_after_overload.py`. |
+| Lowered upload rates | **Fixed.** Nothing measured an uplink again before the plan. Fast sites then counted as narrow, and spent the slow sites' noise budget: three more bits in `test_round_after_overload.py`. The sweep's 11 s equal one bit, but it measured all changes together. |
 | Lowered download rates | The next download corrects the site. **Fixed** in the node's pacer, which kept the stated rate (below). |
 | `last_training_seconds`, `last_upload` | They reached 60 and 206 s, as on a good day. From the code, neither causes a plan before 270 s. |
 | The publication's reserve | A median of three, which ignores one bad round. |
@@ -51,6 +51,7 @@ If the slowest site vanishes, the version follows after 8.3 s instead of 12.2 in
 | --- | --- | --- | --- | --- |
 | 3a48a5dd | 449 | 52 | 437 | 2.1 |
 | The first horizon | 405 | 0 | 396 | 3.6 |
+| The final horizon, with other changes of that hour | 404 | 2 | 393 | 2.9 |
 
 ## Downloads
 
