@@ -52,7 +52,9 @@ With one follower at 50 Mbps, the same run took **28 s**. That follower's last s
 At full size (600 of 2,400 sites, fast paths, one cold round on 12 shared cores), the time was 12.8 s before and **11.0 s** with a first version of these changes.
 From the freeze to the version it fell from 9.5 to 5.4 s. But until the freeze it rose from 3.3 to 5.4 s. The 64 slow sites end together, so each last sum had about 22 narrow uploads,
 and their additions took 2.3 to 4.2 s, two of them in one worker. The small runs had hidden that. With 57 slow sites, a download that competed as soon as the patch had arrived gave 3.8 s until the freeze, still a second more than a plain download.
-So the peer now downloads first if its last whole sum took less than twice the expected rebuild. **That last step was tested only in virtual time, and the full size was not run again.**
+So the peer now downloads first if its last whole sum took less than twice the expected rebuild. **That step has no measured gain, and the full size was not run again.**
+Its one real run, with 64 sites, chose the download and took 11.1 s, of which 7.4 preceded the freeze. All three downloads took 5 to 6 s and an addition 0.15 s, so the machine was probably starved.
+The final code took 4.5 s with 6 sites at 10 Mbps on paths of 300 Mbps without loss, in one run.
 
 **1** also removed the pull from the sender's disk, so no copy waits for that disk.
 
@@ -100,4 +102,4 @@ These commits need an independent review: "Pull blobs from the sender's memory",
 ## Changed tests
 
 `test_distant_replicas_download_only_the_delta_in_ranges` counts the bytes and the largest response instead of the requests, whose number now depends on when the size is known.
-`test_stored_delta_alone_does_not_count` fails the follower's commit instead of a function that no longer exists, and two spies of the rebuild moved to its successor. Mocks gained attributes.
+`test_stored_delta_alone_does_not_count` fails the follower's commit instead of a function that no longer exists, and two spies of the rebuild moved to its successor. The case `refusing_worker` became `refusing_core`, which now serves the pulls. Mocks gained attributes.

@@ -30,8 +30,12 @@ class DistantNode(Node):
             self.is_blocked = True
             await self.may_continue.wait()
 
+    async def store_on_majority(self, blob, data, *, copy_to_all):
+        if not copy_to_all:
+            await self.block_first_checkpoint("replication")
+        await super().store_on_majority(blob, data, copy_to_all=copy_to_all)
+
     async def store_sum_on_majority(self, blob, data, patch, *, is_last):
-        await self.block_first_checkpoint("replication")
         await self.store_on_majority(blob, data, copy_to_all=False)
 
     async def request(self, endpoint, method, path, body):
