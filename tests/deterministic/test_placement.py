@@ -1,5 +1,9 @@
 """A slow follower costs the scaled main job hardly any time, and a restarted one gets its share."""
 
+import fcntl
+import os
+import pickle
+
 import pytest
 
 from tests.deterministic import faults
@@ -45,12 +49,24 @@ def run_first_round(phase, delay_seconds=0, mbps=None):
 
 
 @pytest.fixture(scope="module")
-def baseline():
-    return run_first_round("keys")
+def get_round_result(tmp_path_factory):
+    """Like `run_first_round`, but all xdist workers share one run for each list of arguments."""
+    directory = tmp_path_factory.getbasetemp()
+    directory = directory.parent if "PYTEST_XDIST_WORKER" in os.environ else directory
+
+    def get_result(*arguments):
+        with (directory / f"placement-{'-'.join(map(str, arguments))}").open("a+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.seek(0)
+            if not (data := file.read()):
+                file.write(data := pickle.dumps(run_first_round(*arguments)))
+        return pickle.loads(data)
+
+    return get_result
 
 
-def test_no_site_moves_without_a_fault(baseline):
-    assert baseline.move_count == 0
+def test_no_site_moves_without_a_fault(get_round_result):
+    assert get_round_result("keys").move_count == 0
 
 
 @pytest.mark.parametrize(
@@ -58,15 +74,22 @@ def test_no_site_moves_without_a_fault(baseline):
     [("keys", 0, 250, 0.02), ("upload", 30, 150, 0.1)],
 )
 def test_slow_follower_hardly_delays_the_round(
-    baseline, phase, delay_seconds, mbps, max_repeated_fraction
+    get_round_result, phase, delay_seconds, mbps, max_repeated_fraction
 ):
     """A follower that is throttled late holds prefixes that their sites can repeat sooner."""
-    result = run_first_round(phase, delay_seconds, mbps)
+    result, baseline = get_round_result(phase, delay_seconds, mbps), get_round_result("keys")
 
     assert (result.abort_count, result.cut_off_count) == (0, 0)
     assert result.seconds < baseline.seconds + MAX_ADDED_SECONDS
     assert result.uploaded_gigabytes < (1 + max_repeated_fraction) * baseline.uploaded_gigabytes
     assert result.move_count <= OPTIONS["site_count"] / 2
+
+
+@pytest.mark.xfail(strict=True, reason="PROM-96: sites repeat the prefixes that have no mirror")
+def test_follower_that_is_throttled_during_the_uploads_makes_no_site_repeat_bytes(get_round_result):
+    result, baseline = get_round_result("upload", 30, 150), get_round_result("keys")
+
+    assert result.uploaded_gigabytes < 1.01 * baseline.uploaded_gigabytes
 
 
 def test_restarted_follower_takes_its_share_of_the_uploads_within_the_attempt():
