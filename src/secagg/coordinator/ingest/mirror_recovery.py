@@ -26,6 +26,7 @@ from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import BytesLike, decode
 from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.client import iterate_batches
+from secagg.transport.errors import ErrorCode, RequestError
 
 logger = logging.getLogger(__name__)
 
@@ -123,47 +124,66 @@ class MirrorRecovery:
 
         The upload waits for it. So a node is abandoned once its copy lags a stall timeout behind
         what the site could have repeated at `site_rate`, in bytes a second. A slow node is
-        asked only if it has twice as much as any other, and gets one heartbeat interval in all.
+        asked only if it has twice as much as any other, and may lag by one heartbeat interval. If
+        its copy would outlast the site's request, RequestError(BUSY) is raised.
         """
         files, path = self._staging.get_run(run), f"{MIRRORS_PATH}/{run.state.digest.hex()}/{slot}"
         repeat_seconds = get_transfer_seconds((sent_size - offset, site_rate))
+        settings, stall_seconds = run.attempt.settings, get_stall_seconds(run)
+        loop = asyncio.get_running_loop()
+        busy_at = loop.time() + settings.liveness_timeout_seconds
         sizes = await self._collect_sizes(run, path, repeat_seconds)
-        stall_seconds, loop = get_stall_seconds(run), asyncio.get_running_loop()
         slow_nodes = {node for node in sizes if self._peers.has_low_weight(node.name)}
         for node in sorted(sizes, key=lambda item: -sizes[item] / (2 if item in slow_nodes else 1)):
             if (size := sizes[node]) <= offset:
                 return
-            seconds = run.attempt.settings.heartbeat_seconds if node in slow_nodes else math.inf
-            last_deadline = loop.time() + seconds
-            batches = self._download_prefix(node, path, offset, size, stall_seconds)
-            first_offset, first_deadline = offset, loop.time() + stall_seconds
+            if is_slow := node in slow_nodes:
+                lag_seconds = settings.heartbeat_seconds
+                batch_size = min(math.ceil(lag_seconds * site_rate) or PIECE_BYTES, PIECE_BYTES)
+                batches = self._stream_prefix(node, path, offset, batch_size, stall_seconds)
+            else:
+                lag_seconds, batch_size = stall_seconds, PIECE_BYTES
+                batches = self._download_prefix(node, path, offset, size, stall_seconds)
+            first_offset, first_deadline, is_busy = offset, loop.time() + lag_seconds, False
             with contextlib.suppress(SecaggError, TimeoutError):
                 async with contextlib.aclosing(batches):
-                    while offset < size:
-                        due_size = min(offset + PIECE_BYTES, size) - first_offset
+                    while offset < size and not is_busy:
+                        due_size = min(offset + batch_size, size) - first_offset
                         deadline = first_deadline + get_transfer_seconds((due_size, site_rate))
-                        async with asyncio.timeout_at(min(deadline, last_deadline)):
+                        async with asyncio.timeout_at(deadline):
                             if (batch := await anext(batches, None)) is None:
                                 break
                         await asyncio.to_thread(files.append_bytes, slot, offset, batch)
                         offset += len(batch)
-                        if node not in slow_nodes:
+                        is_busy = is_slow and loop.time() > busy_at
+                        if not is_slow:
                             on_progress(offset, size)
-                    else:
-                        return
+            if offset >= size:
+                return
+            if is_busy:
+                raise RequestError(ErrorCode.BUSY, "the upload's prefix is being copied; try again")
+
+    async def _stream_prefix(
+        self, node: NodeAddress, path: str, offset: int, batch_size: int, stall_seconds: float
+    ) -> AsyncGenerator[BytesLike, None]:
+        """Use one connection. Several would starve the other traffic of a slow node."""
+        endpoint, headers = self._peers.get_worker_endpoint(node), {"Range": f"bytes={offset}-"}
+        async with self._client.open_response(
+            endpoint, "GET", path, headers=headers, timeout_seconds=stall_seconds
+        ) as response:
+            async for batch in iterate_batches(response.content, batch_size, stall_seconds):
+                yield batch
 
     async def _download_prefix(
         self, node: NodeAddress, path: str, offset: int, size: int, stall_seconds: float
     ) -> AsyncGenerator[BytesLike, None]:
-        client, endpoint = self._client, self._peers.get_worker_endpoint(node)
         if (stream_count := self._peers.distances.get_stream_count(node.name)) == 1:
-            headers = {"Range": f"bytes={offset}-"}
-            async with client.open_response(
-                endpoint, "GET", path, headers=headers, timeout_seconds=stall_seconds
-            ) as response:
-                async for batch in iterate_batches(response.content, PIECE_BYTES, stall_seconds):
+            batches = self._stream_prefix(node, path, offset, PIECE_BYTES, stall_seconds)
+            async with contextlib.aclosing(batches):
+                async for batch in batches:
                     yield batch
             return
+        client, endpoint = self._client, self._peers.get_worker_endpoint(node)
         # On the open connection, so that the site's start does not wait for new ones.
         first_size = min(_FIRST_BATCH_BYTES, size - offset)
         first_batch = await client.request(
