@@ -156,3 +156,45 @@ def test_probes_begin_in_time_for_a_verdict_before_the_attempt_and_last_while_it
         assert await node.count_disk_probes(100) == 50
 
     run_node(monkeypatch, check)
+
+
+async def measure_degraded_seconds(node, workload, model_bytes, disk_rate):
+    """Return how long the disk's probes stay slow after one delayed fsync has earned a verdict."""
+
+    async def write_disk(size):
+        await asyncio.sleep(1.5 * node.is_disk_slow + size / disk_rate)
+        return True
+
+    node._write_disk, node.links.workload = write_disk, workload
+    manifest = SimpleNamespace(model=SimpleNamespace(size=model_bytes))
+    node.links.states["job"] = SimpleNamespace(attempt=object(), base_manifest=manifest)
+    node.is_disk_slow, node.links.degradation = True, "an fsync takes 1.5 s or more"
+    await node.count_disk_probes(14)
+    node.is_disk_slow = False
+    for seconds in range(int(4 * workload.round_seconds)):
+        if node.links.health.report.disk_seconds <= 1:
+            return seconds
+        await asyncio.sleep(1)
+    return math.inf
+
+
+def test_modest_disk_that_suffices_for_the_round_returns_at_once(monkeypatch):
+    workload = Workload.create(Settings(round_seconds=300), 6_000_000, sample_size=6, node_count=3)
+
+    async def check(node):
+        assert await measure_degraded_seconds(node, workload, 6_000_000, disk_rate=4e6) < 10
+
+    run_node(monkeypatch, check)
+
+
+def test_disk_below_the_rounds_rate_returns_after_two_rounds_of_each_verdict(monkeypatch):
+    async def check(node):
+        for _ in range(2):
+            seconds = await measure_degraded_seconds(node, WORKLOAD, 80_000_000, disk_rate=20e6)
+            assert seconds == pytest.approx(2 * WORKLOAD.round_seconds, abs=20)
+            await asyncio.sleep(60)
+            assert node.links.health.report.disk_seconds == 0
+            node.links.degradation = None
+            await asyncio.sleep(10)
+
+    run_node(monkeypatch, check)

@@ -45,6 +45,8 @@ _DISTANCE_ROUND_TRIP_COUNT = 12
 _MAX_DISK_PROBE_BYTES = 32 * 2**20
 _DISK_PROBE_BYTES_PER_SECOND = 4e6
 """Sets the pause after a large disk probe, which competes with the ledger's writes."""
+_MAX_LARGE_DISK_PROBE_ROUNDS = 2
+"""For each verdict. The peers' disks may be no faster, which only the round's load can show."""
 _ABSENT_KEY = "secagg/probe"
 
 
@@ -128,6 +130,7 @@ class Probes:
         self._degraded_since: dict[str, float] = {}
         self._replication_stall_seconds = 0.0
         self._disk_slow_at = -math.inf
+        self._large_disk_probes_end_at = math.inf
         self._schedule = ProbeSchedule(services.links, services.peers)
 
     async def run(self) -> NoReturn:
@@ -190,9 +193,14 @@ class Probes:
 
     def _select_disk_probe_size(self) -> int:
         """A throttled disk is prompt without its sites, so it returns only at the round's rate."""
-        links = self._services.links
-        was_slow = get_monotonic_time() < self._disk_slow_at + links.workload.stall_seconds
+        links, now = self._services.links, get_monotonic_time()
+        was_slow = now < self._disk_slow_at + links.workload.stall_seconds
         if not (was_slow and links.degradation and links.states):
+            self._large_disk_probes_end_at = math.inf
+            return 1
+        max_seconds = _MAX_LARGE_DISK_PROBE_ROUNDS * links.workload.round_seconds
+        self._large_disk_probes_end_at = min(self._large_disk_probes_end_at, now + max_seconds)
+        if now >= self._large_disk_probes_end_at:
             return 1
         model_size = max(state.base_manifest.model.size for state in links.states.values())
         return min(int(links.workload.disk_rate * PROBE_SECONDS), model_size, _MAX_DISK_PROBE_BYTES)

@@ -127,8 +127,8 @@ class Workload:
 
     @property
     def disk_rate(self) -> float:
-        """A disk that is busy at this rate gets no verdict."""
-        return max(self.node_rate, _MIN_BUSY_DISK_RATE)
+        """For the node's share of the uploads, or for a publication's sum, delta and model."""
+        return max(self.node_rate, 3 * self.flow_rate)
 
     @property
     def confirmation_seconds(self) -> float:
