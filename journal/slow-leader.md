@@ -48,6 +48,8 @@ The central replica gains almost nothing as the leader: a commit needs the neare
 etcd's leader matters more, because each commit first travels there, and it stayed on the slow replica after a handover. It now follows the replica whose commits take 50 ms or more.
 With a tiny model and etcd's leader 80 ms away, the median of four rounds fell from 6.8 to 5.3 s, and that of their publications from 2.5 to 2.0 s.
 The cost is that the leader's loss always needs an etcd election. The two full-size failovers took 5.2 and 5.8 s, which the sites' own 6 to 9 s hide.
+An independent test noted that a replica's own slow disk also makes its commits slow, so it drew etcd's leadership to itself. A suspected or degraded replica no longer does
+(`test_suspected_replica_leaves_etcds_leadership_alone`, with mocked commits). It still can before its first slow probe, and its successor then takes the leadership back.
 
 ## A throttled disk
 
@@ -56,7 +58,7 @@ That gave 524 s, against 534 s on separate machines. `slow_disk` in a scenario c
 
 **Causes.** The node's received bytes excused its fsync for 40 s, although they only filled the page cache. And without its sites, a probe of one byte passes, which lifts the verdict.
 
-**Fix.** The block device's own counters must show the throughput too. A degraded disk returns only after it has written one second of the round's rate within a second.
+**Fix.** The block device's own counters must show the throughput too. A degraded disk returns only after it has written one second of the round's rate within a second ([later bounded](bug-prom-132-modest-disk-never-returns.md)).
 Those probes pause, so that they average under 4 MB/s. A large probe at all times was rejected: it cannot tell a throttled disk from a busy one.
 
 | The main job at full size | Before | After |

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import signal
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from hypothesis import given
@@ -12,6 +13,7 @@ from hypothesis import strategies as st
 from secagg.administration.authority.ports import allocate_loopback_address
 from secagg.cluster import leader_transfer
 from secagg.cluster.election import ElectingGateway, encode_timeout_now
+from secagg.cluster.local_store import open_local_store
 from secagg.concurrency import wait_until_cancelled
 from secagg.errors import UnavailableError
 from secagg.storage.etcd_gateway import MemberStatus
@@ -64,6 +66,25 @@ def test_replica_with_slow_commits_takes_etcds_leadership(tmp_path, monkeypatch)
 
         assert sort_leader_first(replicas)[0] is follower
         assert other.call_store(lambda store: store.get("key")).value == b"value"
+
+
+@pytest.mark.parametrize("is_suspected", [False, True])
+def test_suspected_replica_leaves_etcds_leadership_alone(tmp_path, monkeypatch, is_suspected):
+    monkeypatch.setattr(leader_transfer, "_MIN_COMMIT_SECONDS", 0.0)
+    commit, take_leadership = AsyncMock(return_value={"succeeded": True}), AsyncMock()
+    monkeypatch.setattr(leader_transfer.ElectingGateway, "call_with_resend", commit)
+    monkeypatch.setattr(leader_transfer.CommittingGateway, "_take_leadership", take_leadership)
+
+    async def commit_values(directory):
+        store = open_local_store(directory, lambda: is_suspected)
+        for _ in range(5):
+            await store._gateway.call_with_resend("kv/txn", {})
+        await store.close()
+
+    with create_replicas(tmp_path) as replicas:
+        asyncio.run(commit_values(replicas[0].directory))
+
+    assert take_leadership.called != is_suspected
 
 
 class MockMember:

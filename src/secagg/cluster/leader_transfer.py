@@ -10,7 +10,7 @@ import contextlib
 import logging
 import math
 import ssl
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from secagg.cluster.election import ElectingGateway
@@ -32,8 +32,12 @@ _TRANSFER_TIMEOUT_SECONDS = 3.0
 class CommittingGateway(ElectingGateway):
     """Takes etcd's leadership after consecutive transactions that succeeded, but slowly."""
 
-    def __init__(self, config: NodeConfig, ssl_context: ssl.SSLContext) -> None:
+    def __init__(
+        self, config: NodeConfig, ssl_context: ssl.SSLContext, is_node_suspected: Callable[[], bool]
+    ) -> None:
+        """While `is_node_suspected`, this replica's own disk or link may be what delays commits."""
         super().__init__(config, ssl_context)
+        self._is_node_suspected = is_node_suspected
         self._slow_commit_count = 0
         self._next_check_at = -math.inf
         self._transfer: asyncio.Task[None] | None = None
@@ -43,7 +47,7 @@ class CommittingGateway(ElectingGateway):
         reply = await super().call_with_resend(method, request)
         if reply.get("succeeded"):
             now = get_monotonic_time()
-            is_slow = now - started_at >= _MIN_COMMIT_SECONDS
+            is_slow = now - started_at >= _MIN_COMMIT_SECONDS and not self._is_node_suspected()
             self._slow_commit_count = self._slow_commit_count + 1 if is_slow else 0
             if now >= self._next_check_at and self._slow_commit_count >= _MIN_COMMIT_COUNT:
                 self._next_check_at = now + _CHECK_INTERVAL_SECONDS

@@ -49,7 +49,13 @@ async def _run_role(
         on_publication_step=on_publication_step,
         upload_memory=UploadMemory(int(descriptor) if descriptor else None),
     )
-    store = open_local_store(directory) if directory.config.is_replica and not is_worker else None
+
+    def is_node_suspected() -> bool:
+        links = services.links
+        return bool(links.degradation) or directory.config.name in links.health.suspected_names
+
+    has_store = directory.config.is_replica and not is_worker
+    store = open_local_store(directory, is_node_suspected) if has_store else None
     await run_until_first_returns(
         run_worker(services) if is_worker else run_core(services, store, worker_count),
         collect_garbage_forever(),
