@@ -66,6 +66,9 @@ The peer adds its mirrors and the patch to the previous sum. If that fails, is l
 - The zeros of omitted slices are no longer mirrored.
 - One fast upload since the previous checkpoint makes the patch too large. So do uploads of 10 Mbps on the lossy path, probably because a mirror has one connection, which carries about 6 Mbps.
 
+**3.** With five replicas, a finished copy made no progress, counted as late, and caused a hedge in every interval. An independent test suspected that, and
+`test_finished_copy_of_the_last_sum_causes_no_hedge` showed it. Only unfinished copies count now.
+
 **4.** Peers took ranges from the front, and the leader redid a late one only at the end. With 1, one slow peer would have held back the whole stream.
 Two requests of 2 MB also left a distant peer idle: under loss each needs 2.6 s. It now gets up to 16 of 512 KB.
 The leader redoes a missing piece once it has computed another quarter of the vector. The simulator's nodes share a host and do not delegate, so the hook removed that check.

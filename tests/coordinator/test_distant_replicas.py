@@ -18,7 +18,7 @@ from secagg.coordinator.range_download import RANGE_BYTES, plan_ranges
 from secagg.protocol.vector.delta import create_delta, encode_block, encode_delta_header
 from secagg.protocol.vector.model import Model
 from secagg.protocol.wire import create_blob_ref
-from secagg.storage.blobs import BlobWriter
+from secagg.storage.blobs import BlobStore, BlobWriter
 from tests.coordinator.test_blob_streams import (
     ATTEMPT,
     refuse_requests,
@@ -304,6 +304,52 @@ def test_distant_replica_mirrors_to_the_target_of_its_checkpoints():
     for name in "abc":
         peers.leader_name = name
         assert peers.list_other_nodes() == peers.list_replicas()[1:]
+
+
+@pytest.mark.parametrize(
+    ("names", "distant_names", "leader_name", "expected_name"),
+    [
+        pytest.param("abcde", "cde", "a", "c", id="leader"),
+        pytest.param("abcde", "cde", "b", "c", id="leader_in_the_region"),
+        pytest.param("abcde", "cde", "e", "e", id="distant_leader"),
+        pytest.param("abc", "c", "a", "b", id="region_that_every_majority_needs"),
+    ],
+)
+def test_mirrors_leave_a_region_whose_loss_the_cluster_survives(
+    names, distant_names, leader_name, expected_name
+):
+    replicas = [SimpleNamespace(name=name) for name in names]
+    peers = Peers(SimpleNamespace(name="a", replicas=replicas, is_replica=True), None)
+    peers.linked_nodes, peers.leader_name = replicas, leader_name
+    peers.distances = create_distances(dict.fromkeys(distant_names, 0.03))
+
+    assert peers.list_other_nodes()[0].name == expected_name
+
+
+def test_finished_copy_of_the_last_sum_causes_no_hedge(tmp_path, monkeypatch):
+    """Each read of the clock advances it, and the fast copy to the leader, by one second."""
+    now, target_names = 0, []
+    replicas = [SimpleNamespace(name=name) for name in "abcde"]
+    peers = Peers(SimpleNamespace(name="a", replicas=replicas), None)
+    peers.leader_name, peers.distances = "c", create_distances(dict.fromkeys("cde", 0.03))
+    replicator = replication.BlobReplicator(BlobStore(tmp_path), peers)
+
+    def advance_clock():
+        nonlocal now
+        now += 1
+        replicator._pulled_sizes["c"] += 1e9
+        return now
+
+    async def store_copy(replica, *arguments):
+        target_names.append(replica.name)
+        await wait_until(lambda: replica.name != "c" or now > 5)
+
+    monkeypatch.setattr(replication, "get_monotonic_time", advance_clock)
+    monkeypatch.setattr(replication, "_HEDGE_SECONDS", 0.0)
+    replicator._store = store_copy
+    asyncio.run(replicator.store_sum_on_majority(MODEL_BLOB, memoryview(MODEL), None, is_last=True))
+
+    assert target_names == ["a", "c", "b"]
 
 
 @pytest.mark.parametrize(

@@ -406,10 +406,15 @@ class BlobReplicator:
         node's link, so it is hedged only if it stalls.
         """
         peers, replicas = self._peers, self._peers.list_replicas()
-        copies = (self._store(replica, blob, data, patch) for replica in replicas)
+        names = {node.name for node in replicas[: peers.majority_size]} - {peers.config.name}
+
+        async def store_copy(replica: NodeAddress) -> None:
+            await self._store(replica, blob, data, patch)
+            names.discard(replica.name)  # A finished copy has no progress, but is not late.
+
+        copies = map(store_copy, replicas)
         if not is_last or blob.size <= RANGE_BYTES:
             return await self._run_hedged(blob, copies, peers.majority_size)
-        names = {node.name for node in replicas[: peers.majority_size]} - {peers.config.name}
         interval_seconds = _HEDGE_SECONDS + blob.size / _HEDGE_BYTES_PER_SECOND
         started_at, first_sizes = get_monotonic_time(), self._pulled_sizes.copy()
         progress = dict.fromkeys(names, (0, started_at))
