@@ -57,6 +57,7 @@ def print_summary(world):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--node-rate", type=float, default=400, help="MB/s, both directions")
+    parser.add_argument("--follower-fraction", type=float, default=1, help="of --node-rate")
     parser.add_argument("--staging-size", type=float, default=36, help="GB on each node")
     parser.add_argument("--sample-size", type=int, default=20)
     parser.add_argument("--versions", type=int, default=3)
@@ -74,6 +75,8 @@ def main():
         checkers, loss_time = world.checkers.values(), None
         for checker in checkers:
             checker.is_abort_allowed = checker.is_exclusion_allowed = True
+        follower = next(node for node in world.nodes if node is not world.leader)
+        follower.set_link_rate(follower.downlink.bytes_per_second * arguments.follower_fraction)
         started_at = world.checker.state.updated_at - world.now
         print("seconds; MB/s", "; ".join(world.bytes_by_kind), "; phases")
         while min(checker.head_version for checker in checkers) < arguments.versions:
@@ -93,6 +96,7 @@ def main():
                 f"{world.now:5.0f}",
                 *(f"{rate:5.0f}" for rate in rates),
                 *(item.run.phase.value if item else "-" for item in attempts),
+                *(f"{name}={weight:.2f}" for name, weight in sorted(world.get_weights().items())),
                 flush=True,
             )
             if world.now > 3 * (1 + arguments.versions) * ROUND_SECONDS:

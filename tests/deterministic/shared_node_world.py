@@ -5,6 +5,7 @@ fraction of its 600 sites. Rates and sizes in the arguments and in the results a
 """
 
 import asyncio
+import collections
 import contextlib
 import os
 import sys
@@ -13,7 +14,9 @@ import types
 import numpy as np
 import pytest
 
+from secagg.coordinator.health_reporter import HealthReporter
 from secagg.coordinator.ingest.staging import Staging
+from secagg.protocol.health import NodeSample
 from secagg.site.training import TrainedUpdate, TrainResult
 from tests.deterministic import network
 from tests.deterministic.environment import get_process_loop
@@ -34,6 +37,7 @@ _TRANSFER_CONSTANTS = {
     "MIN_MEASURED_BYTES",
     "MIN_PLANE_UPLOAD_BYTES",
     "CHUNK_BYTES",
+    "PIECE_BYTES",
     "_BUFFERED_BYTES",
     "_BURST_PROBE_BYTES",
     "_CATCH_UP_RATE",
@@ -89,6 +93,9 @@ class SharedNodeWorld(JobWorld):
     def _has_all_jobs(self):
         return all(checker.state for checker in self.checkers.values())
 
+    def get_weights(self):
+        return self.links_by_process[f"{self.leader.name} core"]._peers.weights
+
     def set_node_rate(self, bytes_per_second):
         for node in self.nodes:
             node.set_link_rate(bytes_per_second / self.node_scale)
@@ -118,6 +125,14 @@ def _scale_traffic(patch, world):
     """Control messages do not shrink with the model, and checkpoints not with the sample."""
     write, take_segment = network.Transport.write, network.Transport._take_segment
     sender = types.SimpleNamespace(is_control=False, is_mirror=False)
+    totals = collections.defaultdict(lambda: {"received_rate": 0.0, "sent_rate": 0.0})
+    read_totals = HealthReporter._read_totals
+
+    def read_scaled_totals(reporter):
+        return read_totals(reporter) | totals[get_process_loop().machine]
+
+    def get_total_rate(sample):
+        return max(sample.core.received_rate, sample.core.sent_rate) if sample.core else 0.0
 
     def classify_connection(transport, data):
         if bytes(data[:12]) == b"HTTP/1.1 101":
@@ -141,8 +156,13 @@ def _scale_traffic(patch, world):
             kind = "to sites" if source in world.nodes else "from sites"
             kind = "between nodes" if is_between_nodes else kind
             world.bytes_by_kind[kind] += size * world.node_scale
+            totals[source]["sent_rate"] += size
+            totals[target]["received_rate"] += size
         return network.Network.reserve_path(world.network, source, target, size)
 
+    # The weights compare the nodes' throughputs, so those must count the scaled sizes too.
+    patch.setattr(HealthReporter, "_read_totals", read_scaled_totals)
+    patch.setattr(NodeSample, "total_rate", property(get_total_rate))
     patch.setattr(network, "_HEADER_BYTES", 0)
     # A connection's share of a full link follows its segments, and TCP's shares are nearly equal.
     patch.setattr(network, "_MAX_SEGMENT_BYTES", 4096)
