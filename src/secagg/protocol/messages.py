@@ -259,6 +259,8 @@ class Report(Message, frozen=True, kw_only=True, omit_defaults=True):
     """None before the upload starts; 0 once a node holds all of it."""
     upload_offset: Count = 0
     """Of an upload with bit planes: the site omits no byte before this offset."""
+    competing_upload_bytes: Count = 0
+    """Of the site's other jobs: the bytes that its uplink may have to send before this upload."""
     download_rate: Count = 0
     upload_rate: Count = 0
     peak_download_rate: Count = 0

@@ -47,7 +47,10 @@ class ReportTiming:
         return self.presence.get_report(self.run.context.sample[position])
 
     def estimate_upload_seconds(self, position: int) -> float:
-        return self._estimate_upload_seconds(self.get_report(position))
+        """With the wait behind the uploads of the site's other jobs."""
+        report = self.get_report(position)
+        wait_seconds = get_transfer_seconds((report.competing_upload_bytes, report.upload_rate))
+        return wait_seconds + self._estimate_upload_seconds(report)
 
     def _estimate_upload_seconds(self, report: Report) -> float:
         """Under a measured plan."""
@@ -106,7 +109,7 @@ class ReportTiming:
         return [
             position
             for position, reported_at in report_times.items()
-            if _UPLOAD_RESERVE_FACTOR * self.estimate_upload_seconds(position)
+            if _UPLOAD_RESERVE_FACTOR * self._estimate_upload_seconds(self.get_report(position))
             < self.run.attempt.upload_deadline - reported_at
         ]
 
@@ -145,12 +148,13 @@ class ReportTiming:
         settings, excess_share = self.run.attempt.settings, 0.0
         seconds_left = deadline - self.now - settings.heartbeat_seconds
         for report in map(self.get_report, late_positions):
-            min_size = pacing.narrow_upload_size - last_upload.omissible_byte_count
+            size = report.competing_upload_bytes + pacing.narrow_upload_size
+            min_size = size - last_upload.omissible_byte_count
             min_seconds = get_transfer_seconds((min_size, report.upload_rate))
             if not pacing.is_slow_link(report) or not self.ends_in_time(min_seconds, deadline):
                 return False
             sent_size = seconds_left * report.upload_rate / _SHARED_RATE_MARGIN
-            missing_size = max(0.0, pacing.narrow_upload_size - sent_size)
+            missing_size = max(0.0, size - sent_size)
             excess_share += 4 ** (missing_size / last_upload.plane_byte_count) - 1
         # Near the deadline, no site sends a slice beyond the plan.
         ample_seconds = (

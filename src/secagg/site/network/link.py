@@ -176,6 +176,8 @@ class Direction:
         self._connection, self._send_probe, self._is_buffered = connection, send_probe, is_buffered
         self._interrupted_at_node: Endpoint | None = None
         self._was_replaced = False
+        self._get_bytes_left: Callable[[], int] | None = None
+        """Of this job's admitted upload."""
 
     @property
     def needs_probes(self) -> bool:
@@ -261,11 +263,16 @@ class Direction:
     @contextlib.contextmanager
     def record_admission(self, size: int, get_bytes_left: Callable[[], int]) -> Iterator[None]:
         self._state.admitted_uploads.append(upload := (size, get_bytes_left))
+        self._get_bytes_left = get_bytes_left
         try:
             yield
         finally:
             self._state.admitted_uploads.remove(upload)
-            self._state.slow_node_sample = None
+            self._state.slow_node_sample = self._get_bytes_left = None
+
+    def count_unsent_bytes(self, size: int) -> int:
+        """Return how much of this job's pending upload of `size` bytes still needs the link."""
+        return min(size, self._get_bytes_left()) if self._get_bytes_left else size
 
     def should_move_uploads(self, *, is_mirrored: bool) -> bool:
         """Whether the admitted uploads end sooner on another node than on this slow one.
@@ -554,7 +561,7 @@ class Link:
         for link in sorted(self._links, key=Link._get_deadline, reverse=True):
             start_time = deadline - _UPLOAD_MARGIN * get_transfer_seconds((size, self.upload.rate))
             if link is not self and start_time < link._get_deadline() <= deadline:
-                size += link._get_pending_upload_size()
+                size += link.upload.count_unsent_bytes(link._get_pending_upload_size())
         return size - own_size
 
     @property
@@ -588,6 +595,7 @@ class Link:
         self.download.expire_rate(status)
         self.upload.expire_rate(status)
         return {
+            "competing_upload_bytes": self.get_competing_upload_size(),
             "download_rate": self.download.rate,
             "upload_rate": self.upload.rate,
             "peak_download_rate": self.download.get_peak_rate(status),
