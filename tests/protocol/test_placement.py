@@ -60,6 +60,33 @@ def test_equal_nodes_keep_their_weights_under_any_load(capacities):
     assert cluster.change_count == 0
 
 
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_equal_nodes_that_are_congested_in_turn_are_never_slow(node_count):
+    """Several jobs' bursts fill all links, and then a backlog keeps one of them full."""
+    controller, weights, now = WeightController(), {}, 0.0
+    names = [f"node-{index}" for index in range(node_count)]
+    for congested_names in (names, names[:1], names, names[1:2]):
+        samples = {
+            name: NodeSample(
+                HealthReport(is_congested=name in congested_names, received_rate=300e6)
+            )
+            for name in names
+        }
+        for _ in range(int(40 / TICK_SECONDS)):
+            now += TICK_SECONDS
+            weights = controller.adjust_weights(weights, samples, WORKLOAD, now)
+            assert not any(is_slow_node(weights, name) for name in names)
+
+
+def test_node_that_is_throttled_during_a_common_overload_becomes_slow():
+    cluster = Cluster(60e6, 60e6, 60e6)
+    cluster.run_for(60)
+    cluster.capacities["node-0"] = 6e6
+    cluster.run_for(15)
+
+    assert is_slow_node(cluster.weights, "node-0")
+
+
 def test_short_congestion_changes_no_weight():
     cluster = Cluster(10e6, 500e6, 500e6)
     for _ in range(20):

@@ -31,6 +31,8 @@ _UNCONGESTED_FRACTION = 0.3
 """Both are of the recent time."""
 _LASTING_CONFIRMATION_COUNT = 3
 """How long a node that keeps up with its peers may be the only congested one."""
+_SUSTAINED_CONFIRMATION_COUNT = 2
+"""The time constant of `_NodeLoad.sustained_rate`."""
 _RECOVERY_FRACTION = 1 / 4
 """Of `round_seconds`: the time without congestion after which a weight doubles."""
 
@@ -63,6 +65,10 @@ class _NodeLoad:
 
     congestion: float = 0.0
     rate: float = 0.0
+    sustained_rate: float = 0.0
+    """A slower average, which outlasts a dip of `rate`."""
+    capacity: float = 0.0
+    """The throughput at `congested_at`."""
     congested_at: float = -math.inf
     alone_since: float = math.inf
     """Since when the node has been congested while most of its peers have not."""
@@ -72,7 +78,7 @@ class _NodeLoad:
         self.congestion += gain * (is_congested - self.congestion)
         self.rate += gain * (rate - self.rate)
         if self.congestion >= _CONGESTED_FRACTION:
-            self.congested_at = now
+            self.congested_at, self.capacity = now, max(self.rate, self.sustained_rate)
 
 
 class WeightController:
@@ -92,11 +98,15 @@ class WeightController:
         """`samples` are those of the nodes that accept sites. The others keep their weights."""
         seconds, self._updated_at = now - self._updated_at, now
         gain = 1 - math.exp(-2 * seconds / workload.confirmation_seconds)
+        sustained_seconds = _SUSTAINED_CONFIRMATION_COUNT * workload.confirmation_seconds
+        sustained_gain = 1 - math.exp(-seconds / sustained_seconds)
         for name in self._loads.keys() - samples.keys():
             del self._loads[name]
         for name, sample in samples.items():
             is_congested = _is_congested(name, samples, workload)
-            self._loads[name].add_sample(sample.total_rate, gain, now, is_congested=is_congested)
+            load = self._loads[name]
+            load.sustained_rate += sustained_gain * (sample.total_rate - load.sustained_rate)
+            load.add_sample(sample.total_rate, gain, now, is_congested=is_congested)
         new_weights = dict(weights)
         for name, load in self._loads.items():
             peers = [item for item in self._loads.values() if item is not load]
@@ -106,6 +116,21 @@ class WeightController:
                 new_weights[name], load.adjusted_at = target, now
         highest = max((new_weights.get(name, 1.0) for name in samples), default=1.0)
         return {name: item / highest for name, item in new_weights.items() if item < highest}
+
+
+def _get_min_weight(
+    load: _NodeLoad, peers: list[_NodeLoad], workload: Workload, now: float
+) -> float:
+    """A congested node is not slow if its peers were recently congested at a similar throughput.
+
+    Under a common overload the congestion alternates between the nodes. Uploads would leave each
+    of them in turn, and repeat their bytes on a node that is no faster.
+    """
+    min_time = now - _RECOVERY_FRACTION * workload.round_seconds
+    if any(item.congested_at < min_time for item in peers):
+        return MIN_WEIGHT
+    peer_capacity = statistics.mean(max(item.capacity, item.rate) for item in peers)
+    return _SLOW_WEIGHT if load.capacity >= _SLOW_WEIGHT * peer_capacity else MIN_WEIGHT
 
 
 def _select_weight(
@@ -124,8 +149,10 @@ def _select_weight(
         ratio = load.rate / peer_rate if load.rate < _SIMILAR_RATE_FRACTION * peer_rate else 1.0
         lasting_seconds = _LASTING_CONFIRMATION_COUNT * workload.confirmation_seconds
         if is_alone and (ratio < 1 or now >= load.alone_since + lasting_seconds):
-            return weight * ratio / _STEP_FACTOR
-        return ratio if ratio < _SIMILAR_RATE_FRACTION * weight else weight
+            weight *= ratio / _STEP_FACTOR
+        elif ratio < _SIMILAR_RATE_FRACTION * weight:
+            weight = ratio
+        return max(weight, _get_min_weight(load, peers, workload, now))
     if load.congestion > _UNCONGESTED_FRACTION:
         return weight
     is_needed = statistics.median_low(item.congestion for item in peers) >= _CONGESTED_FRACTION
