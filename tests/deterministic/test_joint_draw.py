@@ -57,6 +57,19 @@ def test_two_jobs_cut_off_no_slow_site(seed, back_to_back):
             assert list_counted_sites(world, job) & SLOW_SITES
 
 
+@pytest.mark.parametrize("seed", [1, 2])
+def test_back_to_back_job_awaits_a_prefetch_that_another_job_has_delayed(seed, monkeypatch):
+    """Both jobs announce one site, whose downlink needs 36 s for each model."""
+    monkeypatch.setattr(link_queue, "MIN_QUEUED_BYTES", link_queue.MIN_QUEUED_BYTES // 2)
+    with open_slow_world(seed, back_to_back=True, parameter_count=2**17) as world:
+        for index in SLOW_SITES:
+            world.sites[index].set_link_rate(4 * 2**17 / 36)
+
+        world.wait_for_more_versions(2, 4 * LAYOUT.round_seconds)
+
+        assert list_counted_sites(world, SECOND_JOB) & SLOW_SITES
+
+
 def test_independent_draws_cut_off_a_slow_site(monkeypatch):
     monkeypatch.setattr(JointDraw, "_list_competing_demands", lambda *_: {})
 

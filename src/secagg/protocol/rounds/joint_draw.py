@@ -199,6 +199,9 @@ class JointDraw:
         }
         return demands if job in demands and len(demands) > 1 else {}
 
+    def has_competing_job(self, job: str, now: float) -> bool:
+        return bool(self._list_competing_demands(job, now))
+
     def list_reduced_shares(self, job: str, now: float) -> dict[int, float]:
         demands = self._list_competing_demands(job, now)
         return Allocation(demands, self._rates_by_site).list_reduced_shares(job) if demands else {}

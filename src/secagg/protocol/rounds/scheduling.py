@@ -487,7 +487,10 @@ class Scheduler:
     def _find_unprepared_sites(
         self, view: StateView, announced: list[int], due_at: float, now: float
     ) -> str | None:
-        """Announced sites get one `round_seconds` to prefetch, so a cadence is never delayed."""
+        """Announced sites get one `round_seconds` to prefetch, so a cadence is never delayed.
+
+        Without a cadence they get a second one if another job may have held their downlinks.
+        """
         state, pacing = view.state, view.pacing
         round_seconds = state.settings.round_seconds
         reports = [self._presence.get_report(index) for index in announced]
@@ -502,8 +505,14 @@ class Scheduler:
             if now < max(due_at, self._replaced_at) + max(timeouts, default=0.0):
                 return "announced sites are measuring their links"
         max_delay = started_at + round_seconds - now
-        delays = map(pacing.get_opening_delay, reports)
-        if delay := max((item for item in delays if 0 < item < max_delay), default=0.0):
+        delays = list(filter(None, map(pacing.get_opening_delay, reports)))
+        if (
+            state.settings.back_to_back
+            and any(item >= max_delay for item in delays)
+            and self.joint_draw.has_competing_job(state.job, now)
+        ):
+            max_delay += round_seconds
+        if delay := max((item for item in delays if item < max_delay), default=0.0):
             if (
                 not self.prefetch_seconds
                 and delay >= _MIN_PREFETCH_FRACTION * pacing.window_seconds
