@@ -6,6 +6,7 @@ import dataclasses
 import pytest
 
 from secagg.protocol.operations import Exclusion
+from tests.deterministic import faults
 from tests.deterministic.checker import parse_indexes
 from tests.deterministic.federation import Layout
 from tests.deterministic.world import SITE_BYTES_PER_SECOND, open_world
@@ -133,6 +134,28 @@ def test_collapsed_uplink_holds_only_one_short_round():
         record = world.checker.attempts[-1]
         assert list(record.exclusions) == [Exclusion.LINK_TOO_SLOW]
         assert record.ended_at - record.opened_at < 5
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="PROM-96: a restarted site is awaited while it could finish at twice its rates",
+)
+def test_site_that_returns_without_its_model_is_counted_or_holds_no_round():
+    with open_slow_world(parameter_count=2**18) as (world, site):
+        world.checker.is_exclusion_allowed = True
+        site.set_link_rate(4 * 2**18 / 38)
+        world.wait_for_version(1, 200)
+        assert world.run_for(200, lambda: world.phase == "confirm")
+        faults.crash(world, site, 0.02)
+        for path in site.directory.data_directory.glob("model/*"):
+            if path.is_file():
+                path.unlink()
+        world.wait_for_version(3, 200)
+
+    record = world.checker.attempts[-1]
+    if record.exclusions and (seconds := record.ended_at - record.opened_at) >= 10:
+        pytest.fail(f"the attempt omits the site after {seconds=:.0f}, expected less than 10")
 
 
 @pytest.mark.parametrize(
