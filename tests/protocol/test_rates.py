@@ -17,10 +17,10 @@ class Link:
     def start(self, **options):
         self.estimator.start_transfer(self.now, **options)
 
-    def carry(self, rate, seconds):
+    def carry(self, rate, seconds, **options):
         for _ in range(round(seconds / STEP_SECONDS)):
             self.now += STEP_SECONDS
-            self.estimator.add_bytes(int(rate * STEP_SECONDS), self.now)
+            self.estimator.add_bytes(int(rate * STEP_SECONDS), self.now, **options)
         return self.estimator.rate
 
     def transfer(self, byte_count, seconds):
@@ -135,3 +135,30 @@ def test_varying_link_gives_its_mean_and_its_peak(link, seed):
     assert link.estimator.rate == pytest.approx(sum(rates) / len(rates), abs=1)
     assert link.estimator.peak_rate == max(rates)
     assert link.estimator.observed_seconds == 240
+
+
+@pytest.mark.parametrize(
+    ("fraction", "expected_fraction"), [(0.6, 1.0), (0.1, 0.2), (1.0, 1.0), (3.0, 3.0)]
+)
+def test_full_node_link_lowers_a_rate_only_to_twice_the_transfer(link, fraction, expected_fraction):
+    link.transfer(10 * SLOW_RATE, 10)
+    link.start()
+
+    rate = link.carry(fraction * SLOW_RATE, 30, is_node_link_full=True)
+    link.estimator.finish_transfer(link.now)
+
+    assert rate == link.estimator.rate == pytest.approx(expected_fraction * SLOW_RATE, rel=0.01)
+
+
+def test_briefly_full_node_link_hides_no_slower_site_link(link):
+    link.transfer(10 * SLOW_RATE, 10)
+    link.start()
+    link.carry(SLOW_RATE / 2, 4, is_node_link_full=True)
+
+    assert link.carry(SLOW_RATE / 2, 60) == pytest.approx(SLOW_RATE / 2, rel=0.05)
+
+
+def test_full_node_link_raises_no_first_rate(link):
+    link.start()
+
+    assert link.carry(SLOW_RATE, 30, is_node_link_full=True) == SLOW_RATE

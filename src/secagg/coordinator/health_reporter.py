@@ -22,6 +22,8 @@ class HealthReporter:
         """Probes are no evidence that a node is busy with the round."""
         self.suspected_names: Collection[str] = ()
         """The nodes that this replica's judge suspects, or counts as lost."""
+        self.is_node_link_full = False
+        """In a worker: what its core has last announced."""
         self._loop_errors: dict[tuple[str, str], LoopErrors] = {}
         self._is_idle = False
         self._disk_device: int | None = None

@@ -109,6 +109,8 @@ class Status(Message, frozen=True, kw_only=True):
     """Whether two of them ran at the same time, as with a copy of the site's directory."""
     is_node_ready: bool = True
     """False while the node reaches no leader. The site then moves to the first node that does."""
+    is_node_link_full: bool | msgspec.UnsetType = msgspec.UNSET
+    """Set while the node's own link slows its transfers, which then understate the site's link."""
     head_receipt: HeadReceipt = b""
     """A single replica's proof, for itself, that it has published `head_version`."""
     open_task_ids: Annotated[tuple[TaskId, ...], msgspec.Meta(max_length=MAX_OPEN_TASK_COUNT)] = ()

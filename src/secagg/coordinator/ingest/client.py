@@ -161,9 +161,11 @@ class IngestClient:
 
         async def receive_replies() -> None:
             while (frame := await websocket.receive()).type is aiohttp.WSMsgType.BINARY:
-                reply = decode(frame.data, Reply)
-                if (entry := self._calls.get(reply.number)) is not None and not entry[1].done():
-                    entry[1].set_result(reply)
+                message = decode(frame.data, messages.CoreMessage)
+                if isinstance(message, messages.LinkLoad):
+                    self._set_link_full(message.is_full)
+                elif (entry := self._calls.get(message.number)) and not entry[1].done():
+                    entry[1].set_result(message)
 
         async def report_progress() -> None:
             while True:
@@ -178,4 +180,10 @@ class IngestClient:
             await run_until_first_returns(send_messages(), receive_replies(), report_progress())
         finally:
             self._outbox = None
+            self._set_link_full(False)
             await websocket.close()
+
+    def _set_link_full(self, is_full: bool) -> None:
+        if is_full != self._links.health.is_node_link_full:
+            self._links.health.is_node_link_full = is_full
+            self._links.changed.notify()

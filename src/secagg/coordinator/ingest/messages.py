@@ -85,10 +85,19 @@ class Reservation(Document, frozen=True):
     may_use_mirror: bool
 
 
-class Reply(Document, frozen=True):
+class Reply(Document, frozen=True, tag=True):
     number: int
     reservation: Reservation | None = None
     error: tuple[ErrorCode, str] | None = None
+
+
+class LinkLoad(Document, frozen=True, tag=True):
+    """Sent whenever it changes. A worker's new link to the core starts with `is_full=False`."""
+
+    is_full: bool
+
+
+CoreMessage = Reply | LinkLoad
 
 
 class MirrorRange(NamedTuple):

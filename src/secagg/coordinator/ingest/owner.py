@@ -69,6 +69,9 @@ class IngestOwner:
         self._prefetches_paused_until = -math.inf
         self._refreshes_paused_until = -math.inf
         """Both are in monotonic time."""
+        self._link_full_until = -math.inf
+        self._is_link_full, self._link_load_changed = False, Notifier()
+        """As announced to the workers. It outlasts a gap in the queue, as a site's rate does."""
         self._transfers_changed = Notifier()
         self._corruptions = CorruptionHistory()
         self._link_numbers = itertools.count()
@@ -191,6 +194,7 @@ class IngestOwner:
         while True:
             if not self._has_transfers():
                 self._services.health.set_measurements(is_congested=False)
+                self._announce_link_load(has_queue=False, is_idle=True)
                 await self._transfers_changed.wait_until(self._has_transfers)
                 meter = CpuMeter()
             await asyncio.sleep(ADJUSTMENT_SECONDS)
@@ -211,8 +215,27 @@ class IngestOwner:
                     required_rate=self._links.workload.node_rate,
                 )
             self._pause_prefetches(is_link_full=is_link_full)
+            self._announce_link_load(has_queue=self._services.health.has_standing_queue)
             self._download_queue.start_transfers()
             self._services.health.set_measurements(is_congested=self._is_congested())
+
+    def _announce_link_load(self, *, has_queue: bool, is_idle: bool = False) -> None:
+        """Only the probes of other nodes count. Slowed transfers may be due to the sites' links."""
+        now = get_monotonic_time()
+        if has_queue:
+            self._link_full_until = now + _PREFETCH_PAUSE_SECONDS
+        if (is_full := now < self._link_full_until and not is_idle) != self._is_link_full:
+            self._is_link_full = is_full
+            self._link_load_changed.notify()
+
+    async def _send_link_load(self, websocket: web.WebSocketResponse) -> None:
+        is_full = False
+        with contextlib.suppress(ConnectionError):
+            while True:
+                while is_full == self._is_link_full:
+                    await self._link_load_changed.wait()
+                is_full = self._is_link_full
+                await websocket.send_bytes(encode(messages.LinkLoad(is_full)))
 
     def _is_congested(self) -> bool:
         """Whether the link, the CPU or the disk delays transfers. Pacing does not count."""
@@ -264,6 +287,7 @@ class IngestOwner:
             self._transfers_changed.notify()
 
         self._count_workers(1)
+        load_sender = asyncio.create_task(self._send_link_load(websocket))
         try:
             while (frame := await websocket.receive()).type is WSMsgType.BINARY:
                 message = decode(frame.data, messages.WorkerMessage)
@@ -277,7 +301,7 @@ class IngestOwner:
                     tasks[message.number] = asyncio.create_task(send_reply(message))
         finally:
             self._count_workers(-1)
-            for task in tasks.values():
+            for task in (load_sender, *tasks.values()):
                 task.cancel()
         return websocket
 

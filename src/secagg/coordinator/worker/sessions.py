@@ -174,6 +174,7 @@ class SessionHub:
         self._endpoints = Endpoints(())
         self._is_ready = True
         """As announced to the sites. A loss counts only at a tick, and a recovery at once."""
+        self._is_link_full = False
         self._revision = 0
         """It rises with every change that can affect the messages of an open session."""
         self._shared_inputs: tuple[Outlook, int] | None = None
@@ -392,6 +393,7 @@ class SessionHub:
                 session.index, self._follower.hints.prefetch_seconds
             ),
             is_node_ready=self._is_ready,
+            is_node_link_full=self._is_link_full or UNSET,
             open_task_ids=state.open_task_ids,
             task_delay_seconds=get_task_delay(view) if state.open_tasks else UNSET,
             prefetch_roster_digest=view.prefetch_roster_digest or UNSET,
@@ -449,6 +451,7 @@ class SessionHub:
         follower, view, hints = self._follower, None, Hints()
         while True:
             self._update_endpoints()
+            self._announce_link_load()
             self._announce_readiness(self._is_ready or follower.links.is_ready)
             if follower.view is view and follower.hints is hints:
                 await follower.changed.wait()
@@ -507,6 +510,14 @@ class SessionHub:
             if endpoints.is_sender_degraded:
                 loop = asyncio.get_running_loop()
                 loop.call_later(_NOTICE_SECONDS, self._abort_sessions_if_degraded)
+                self._wake_senders()
+
+    def _announce_link_load(self) -> None:
+        """Sites learn of a full link at once, and of its end with their next status."""
+        if (is_full := self._follower.links.health.is_node_link_full) != self._is_link_full:
+            self._is_link_full = is_full
+            self._revision += 1
+            if is_full:
                 self._wake_senders()
 
     def _announce_readiness(self, is_ready: bool) -> None:

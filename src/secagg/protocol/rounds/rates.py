@@ -18,11 +18,15 @@ _SUSTAINED_SAMPLE_COUNT = 5
 """A stall yields one sample, however long it lasts."""
 _MAX_LOCAL_DELAY_FRACTION = 0.5
 """A transfer that the site itself delayed for more of its duration gives no upper bound."""
+_FULL_NODE_FACTOR = 2.0
+"""By how much a node's full link is assumed to slow a transfer. The leader tolerates an error of
+this factor, and a link that has become far slower is still noticed."""
 
 
 class _Progress(NamedTuple):
     time: float
     byte_count: int
+    full_node_seconds: float = 0.0
 
 
 class RateEstimator:
@@ -45,6 +49,8 @@ class RateEstimator:
         """For each recent sample: its duration, and the rate over the last `STALL_SECONDS`."""
         self._started_at, self._is_filling_buffers = 0.0, False
         self._sustained_at, self._local_delay_seconds = math.inf, 0.0
+        self._full_node_seconds = self._received_at = 0.0
+        """Of the latest transfer: for how long the node's link was full, and its last progress."""
         self._previous = (self.rate, self.max_rate, self.measured_at)
 
     @property
@@ -80,6 +86,7 @@ class RateEstimator:
         """
         self._started_at, self._is_filling_buffers, self.byte_count = now, is_buffered, 0
         self._sustained_at, self._local_delay_seconds = now + sustained_seconds, 0.0
+        self._full_node_seconds, self._received_at = 0.0, now
         self._previous = (self.rate, self.max_rate, self.measured_at)
         self._progress.clear()
         self._progress.append(_Progress(now, 0))
@@ -88,12 +95,14 @@ class RateEstimator:
         """The transfer has waited for the site's own CPU or disk."""
         self._local_delay_seconds += seconds
 
-    def add_bytes(self, byte_count: int, now: float) -> None:
+    def add_bytes(self, byte_count: int, now: float, *, is_node_link_full: bool = False) -> None:
         self.byte_count += byte_count
+        self._full_node_seconds += is_node_link_full * (now - self._received_at)
+        self._received_at = now
         sample_seconds = now - self._progress[-1].time
         if sample_seconds < SAMPLE_SECONDS:
             return
-        self._progress.append(_Progress(now, self.byte_count))
+        self._progress.append(_Progress(now, self.byte_count, self._full_node_seconds))
         if self._is_filling_buffers:
             self._is_filling_buffers = False
             self._progress.popleft()
@@ -121,10 +130,16 @@ class RateEstimator:
     def _get_rate_since(self, start: _Progress, now: float) -> int:
         return max(1, int((self.byte_count - start.byte_count) / (now - start.time)))
 
+    def _estimate_link_rate(self, start: _Progress, now: float) -> int:
+        """Time on a node's full link counts less, but that never raises the previous rate."""
+        full_seconds = self._full_node_seconds - start.full_node_seconds
+        link_rate = self._get_rate_since(start, now - full_seconds * (1 - 1 / _FULL_NODE_FACTOR))
+        return max(self._get_rate_since(start, now), min(link_rate, self._previous[0]))
+
     def _update_rate(self, start: _Progress, now: float) -> None:
         if (byte_count := self.byte_count - start.byte_count) < MIN_MEASURED_BYTES:
             return
-        rate = self._get_rate_since(start, now)
+        rate = self._estimate_link_rate(start, now)
         # A receiver finds a short remainder in its socket buffer, whatever the link's rate.
         is_faster = rate > self.rate and byte_count >= self.rate * SAMPLE_SECONDS
         if is_faster or now - start.time >= STALL_SECONDS:

@@ -11,7 +11,8 @@ uplink probes it again, unless its last uploads agree.
 
 A transfer that falls far below the previous rate continues on a new connection, once, and on
 another node if the rest would be slow. The abandoned connection does not lower the rate, and
-neither does a node that the leader has found slow.
+neither does a node that the leader has found slow. A node that announces a full link lowers it only
+to twice the transfer's rate.
 
 The jobs of a site share one estimate for each direction. One transfer at a time measures it, and
 counts the bytes of all jobs.
@@ -299,8 +300,15 @@ class Direction:
         (self._background if is_background else self._transfer).add_bytes(byte_count)
         self._state.byte_count += byte_count
         if self._state.measurer is not None:
-            self.estimator.add_bytes(byte_count, get_monotonic_time())
+            self.estimator.add_bytes(
+                byte_count, get_monotonic_time(), is_node_link_full=self._is_node_link_full
+            )
             self._discount_slow_node()
+
+    @property
+    def _is_node_link_full(self) -> bool:
+        status = self._connection.status
+        return status is not None and status.is_node_link_full is True
 
     def _discount_slow_node(self) -> None:
         """A transfer with a slow node gives only a lower bound of the link's rate."""
@@ -407,7 +415,9 @@ class Direction:
         self.estimator.discard_transfer()
         status, rate = self._connection.status, (1 + self.estimator.byte_count) / elapsed_seconds
         # The node may be the cause, but leaving it can lose the bytes that it has staged.
-        if has_rate and status and is_slow(_get_window_seconds(status), (size, rate)):
+        # If its link is full, the weights decide, because the other nodes' links may be full too.
+        can_move = has_rate and not self._is_node_link_full
+        if can_move and status and is_slow(_get_window_seconds(status), (size, rate)):
             self._connection.move_to_next_node()
         raise UnavailableError(f"the transfer is incomplete after {elapsed_seconds:.1f} s")
 
