@@ -41,3 +41,13 @@ def test_neither_jitter_nor_one_handshake_is_a_standing_queue():
         results.append(latencies.has_standing_queue)
 
     assert results == [False, False, False, False, True]
+
+
+def test_queue_of_a_busy_node_never_becomes_its_normal_latency():
+    latencies = create_latencies({"a": [0.003, 0.002]})
+    for is_busy, count, is_full in [(True, 1000, True), (False, 20, True), (False, 300, False)]:
+        latencies.is_node_busy = is_busy
+        for _ in range(count):
+            latencies.record_latency("a", 0.1)
+
+        assert latencies.is_link_full == latencies.has_standing_queue == is_full

@@ -5,15 +5,22 @@ from collections.abc import Collection
 
 _MAX_QUEUE_SECONDS = 0.05
 _SAMPLE_COUNT = 300
-"""Minutes of probes: more than a burst of transfers lasts. A longer route then becomes normal."""
+"""Minutes of probes. A longer route then becomes normal, but not the queue of a busy node."""
 
 
 class PathLatencies:
     def __init__(self) -> None:
+        self.is_node_busy = False
+        """Whether it carries at least its share of the rounds, which may explain any delay."""
         self._samples: dict[str, deque[float]] = {}
 
     def record_latency(self, name: str, seconds: float) -> None:
-        self._samples.setdefault(name, deque(maxlen=_SAMPLE_COUNT)).append(seconds)
+        samples = self._samples.setdefault(name, deque(maxlen=_SAMPLE_COUNT))
+        if self.is_node_busy and len(samples) > 1:
+            # Several jobs can fill the link for longer than all samples last. Only the last two
+            # show the present delay, so an older one can repeat the base latency.
+            samples[-2] = min(samples)
+        samples.append(seconds)
 
     def keep_paths(self, names: Collection[str]) -> None:
         self._samples = {name: item for name, item in self._samples.items() if name in names}

@@ -112,6 +112,10 @@ class BandwidthBudget:
         return self._max_transfer_demand * self._max_fast_count
 
     @property
+    def throughput(self) -> float:
+        return sum(item.rate for item in self._transfers.values())
+
+    @property
     def is_idle(self) -> bool:
         """Whether `adjust_rate` would change nothing."""
         is_reset = self._max_transfer_demand <= _FAST_RATE and not self._peak_throughput

@@ -194,6 +194,7 @@ class IngestOwner:
         while True:
             if not self._has_transfers():
                 self._services.health.set_measurements(is_congested=False)
+                self._services.health.latencies.is_node_busy = False
                 self._announce_link_load(has_queue=False, is_idle=True)
                 await self._transfers_changed.wait_until(self._has_transfers)
                 meter = CpuMeter()
@@ -214,6 +215,9 @@ class IngestOwner:
                     is_link_full=is_link_full,
                     required_rate=self._links.workload.node_rate,
                 )
+            throughput = self._upload_budget.throughput + self._download_budget.throughput
+            is_busy = throughput >= self._links.workload.node_rate
+            self._services.health.latencies.is_node_busy = is_busy
             self._pause_prefetches(is_link_full=is_link_full)
             self._announce_link_load(has_queue=self._services.health.has_standing_queue)
             self._download_queue.start_transfers()
