@@ -144,6 +144,19 @@ class Cluster:
         if member is self.leader:
             self._elect_leader([item for item in self._list_candidates() if item is not member])
 
+    def move_leader(self, member, target_id):
+        """The leader keeps its role unless the target is connected, and has its whole log."""
+        if member is not self.leader:
+            raise _RequestError(_FAILED_PRECONDITION, "etcdserver: not leader")
+        followers = self._list_followers(member)
+        targets = [
+            item for item in self._list_candidates() if item.id == target_id and item in followers
+        ]
+        if not targets:
+            raise _RequestError(_UNAVAILABLE, "etcdserver: request timed out, leader transfer")
+        self._elect_leader(targets)
+        return {}
+
     def start_campaign(self, member, term):
         """The effect of `MsgTimeoutNow`. A member that cannot win still deposes the leader."""
         if term >= self.term:
@@ -342,6 +355,8 @@ async def _run_method(member, path, request):
             return {"etcdcluster": f"{VERSION[0]}.{VERSION[1]}.0"}
         case "maintenance/status":
             return {"leader": str(member.leader_id), "raftTerm": str(member.term)}
+        case "maintenance/transfer-leadership":
+            return cluster.move_leader(member, int(request["targetID"]))
         case "cluster/member/list":
             return cluster.describe_members(member.peer_urls)
         case method:
