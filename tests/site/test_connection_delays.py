@@ -95,6 +95,17 @@ def create_connection(status):
     return connection
 
 
+@pytest.mark.parametrize(("has_upload", "expected_delays"), [(False, [1, 4, 9]), (True, [3, 6, 9])])
+def test_broken_session_is_hedged_early_only_without_an_upload(has_upload, expected_delays):
+    async def record_delays():
+        connection = create_connection(STATUS)
+        connection._has_session_broken = True
+        connection._jobs["default"].has_admitted_upload = lambda: has_upload
+        return await record_attempt_delays(connection, "refused")
+
+    assert asyncio.run(record_delays()) == pytest.approx(expected_delays)
+
+
 def test_timeout_doubles_twice_while_every_node_is_silent():
     timeouts = []
 

@@ -304,13 +304,15 @@ class Connection:
 
     async def _open_session(self, first: Endpoint) -> Session:
         """The current node is no hedge, because its new session would displace the old one."""
+        # A loaded node often loses against an early hedge, and the upload would then restart.
+        has_upload = any(job.has_admitted_upload() for job in self._jobs.values())
         excluded_names = (first.name, self._endpoint.name)
         others = [item for item in self._nodes.list_hedges() if item.name not in excluded_names]
         endpoint, websocket = await self._opener.open_session(
             [first, *others],
             self._reply_seconds if self.status else None,
             lambda hedge: self._nodes.record_failure(hedge.name, get_monotonic_time()),
-            is_reconnection=self._has_session_broken,
+            is_reconnection=self._has_session_broken and not has_upload,
         )
         if endpoint != first:
             self._nodes.record_failure(first.name, get_monotonic_time())

@@ -96,9 +96,10 @@ class JobConnection:
         """Unverified, the newest last."""
         self.is_ahead = False
         """Whether the job is suspended, because the nodes lack a version that the site has seen."""
+        self.has_admitted_upload: Callable[[], bool] = lambda: False
         self.has_slow_link: Callable[[], bool] = lambda: False
         self.gains_by_move: Callable[[], bool] = lambda: False
-        """Whether a node with a better rank is worth a move now. The job's `Link` sets both."""
+        """Whether a node with a better rank is worth a move now. The job's `Link` sets these."""
         self._suspension_cause: str | None = None
         self._connection = connection
         self._guard = guard

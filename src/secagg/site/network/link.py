@@ -528,6 +528,7 @@ class Link:
             self._has_other_pending_upload,
             is_buffered=True,
         )
+        connection.has_admitted_upload = lambda: self.upload.has_admitted_upload
         connection.has_slow_link = lambda: self.is_slow
         connection.gains_by_move = self._gains_by_move
 
