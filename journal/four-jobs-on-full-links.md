@@ -79,16 +79,70 @@ Before all changes, with the lighter mirrors, it came later than 1,100 s. Those 
 On real processes, `alliance-four-jobs-small.toml` published all twelve versions through its kill, with no abort and no site cut off, in periods of 68, 62 and 56 s (one run at a load of 50; its nodes' links have no limit).
 One job's good day was not timed. Without a pause, A does not apply to it.
 
-## What stands in the way
+## What stood in the way before the weights
 
 - **Sites take a full node link for their own slow link.** At 300 MB/s and seed 2, up to 52 of the 72 other sites still count as slow. They prefetch twice, their transfers are exempt from the budget, and no running transfer is preempted.
   The target is missed there. A rate that a site measures while its node's link is full should be only a lower bound, but no message tells the site.
 - **Uploads at 5 Mbps are exempt from the budget** once they need a third of the time left. In four jobs they demand 450 MB/s, and the 2 Mbps uploads share the link with them.
 - **Deferrals** were a symptom: they appeared only in runs with that loop. The retry reuses the sites' results, so it repeats no download and no training.
 
-## Not done
+## With placement by weights
 
-- A slow site that is sampled before it holds the model, with jobs back to back: seeds 0 to 22 of `test_two_jobs_cut_off_no_slow_site` passed three versions at 3a48a5dd, and the further seeds that fit into two minutes passed one.
-  Without a failing case, nothing was changed. By reading, `_find_unprepared_sites` stops waiting `round_seconds` after the previous opening, even if another job held the site's downlink for most of that time.
-- The estimate of an upload's end still omits its wait behind the site's other jobs. At capacity 2, two uploads at 5 Mbps last about as long as one at 2 Mbps, so the main job's estimate is already that late.
-  A correction needs the other job's remaining bytes in the report.
+The benchmark now scales a download's pieces, and the throughputs that the weights compare: it had counted checkpoints at 30 times their size there. That also changes which jobs open together,
+so these single runs **are not comparable with the tables above**. The leader is lost in all of them.
+
+| | Change | How it showed |
+| --- | --- | --- |
+| F | A congested node keeps half of the weight if all its peers were congested within a quarter of a round, at less than twice its throughput. | Equal nodes fell to 0.18 to 0.40 in turn. Up to 12 of about 60 admitted uploads moved in 30 s, to a node that was no faster. |
+| G | A node tells its sites of a standing queue. That time counts half in a transfer's rate, but raises no rate, and a slow transfer then changes no node. | Up to 45 of the 72 other sites counted as slow, and up to 19 changed their node in 30 s. |
+| H | A path's base latency does not age while the node carries at least its share of the rounds. | After 300 samples on a full link, the queue became the normal latency. |
+
+**The stated cause was a consequence, and H is the main fix.** Counting each node's signals showed that `is_link_full` ended after about 300 s of overload, with the link still full. The budget then grew and the prefetches resumed.
+They took over half of the links from the open attempts, and only then did the sites measure slow links. G alone kept the false slow links at 0 until that moment, and had 49 four minutes later.
+
+| 300 MB/s, seed 2; the target is 748 s | Longest interval in period 2; 3, s | Mean, s | Aborts | Cut off | Most false slow links |
+| --- | --- | --- | --- | --- | --- |
+| The weights, at feb0c246 | 692; **1,741** | 879 | 5 | 4 | at least 45 |
+| With F (stopped at 1,600 s) | | | | | 22 and rising |
+| With F and G (stopped at 2,000 s) | | | at least 1 | | 49 |
+| With an H that one sample of a less busy node could undo | 638; 758 | 564 | 0 | 0 | 25 |
+| **With F, G and H** | 649; **692** | 577 | 0 | 0 | 0 in period 3 |
+
+| Other runs with F, G and H | Target, s | Longest interval in period 2; 3, s | Mean, s | Aborts; cut off |
+| --- | --- | --- | --- | --- |
+| 400 MB/s and a follower at a third, seed 0 | 842 | 745; 720 | 616 | 0; 0 |
+
+The gain of F in time was not measured by itself, nor H without G. One job's sweep is unchanged: `follower:link=250` takes 338 s, `leader:link=250` 341 s and `follower:link=50@250` 342 s.
+
+A pure lower bound was rejected for G on paper. Four jobs keep the links full nearly all the time, so a site whose link had collapsed would never be found. With a factor of 2, a link that falls from 20 to 2 Mbps reports 4,
+which is slow. The signal is the probes' queue alone, because slowed transfers would confirm their own stale rates if the sites shared a bottleneck.
+
+## The cold period on separate machines
+
+At d15f8f35, without a fault, the rounds took 501 to 588 s and cut off one live site. From the histories of its 205 uploads at 2 Mbps:
+
+| Changes of the node | Uploads | Median; longest, s | Mean MB sent |
+| --- | --- | --- | --- |
+| 0 | 72 | 274; 290 | 59 |
+| 1 | 23 | 273; 296 | 61 |
+| 2 or more | 110 | about 320; 392 | 69 |
+
+So fast uploads starved the slow ones little: 59 MB need 236 s. Only about 200 models were fetched in the first 90 s of the uploads, and almost none in the next 90 s. The cost came from the moves.
+About 210 followed two falls of an equal node's weight. About a sixth of the link resets moved an upload too, probably because a reconnection was hedged after 1 s. A site with an admitted upload now waits the usual 3 s; that gain is not measured.
+
+## Slow sites in several jobs
+
+Both were known from reading, and now have a case with `round_seconds=60`.
+
+- **A prefetch behind another job's.** Earlier seeds had models of 32 s. With 36 s, seeds 1 and 2 of 0 to 4 cut off a site, and one attempt aborted: both jobs had announced the site, and the second one opened before its model had arrived.
+  A job without a cadence now waits for up to a second `round_seconds` if another job competes. Seeds 1 to 6 then cut off nobody. It costs those openings about 20 s. Test: `test_back_to_back_job_awaits_a_prefetch_that_another_job_has_delayed`.
+- **An upload behind another job's.** With trainers of 38 s and two uploads of about 10 s on one uplink, the later job cut off the site in every round. A report now states the competing bytes, and the leader adds them to its estimate.
+  The first round then defers its uploads, and later ones plan early. With trainers of 34 s it does so too, although both uploads had just fitted. Test: `test_competing_uploads.py`.
+
+## What stands in the way
+
+- A policer that builds no queue, or a single node, gives no signal for G. The prefetches do not pause then either.
+- A node whose peers are all congested still counts as slow below half of their throughput, so its admitted uploads move to nodes that are no faster for them: 12 in 30 s with the follower at a third.
+- If every path of a busy node becomes longer at once, H keeps its link "full" until the node has been less busy for 300 samples.
+- **A slow site that returns without its model** holds a round of 60 s for 22 s, and is then left out. A restarted site assumes twice its rate until it has watched its link for a third of the window.
+  A tighter bound would cut off sites whose probes a node has slowed, so it is unchanged, and `test_site_that_returns_without_its_model_is_counted_or_holds_no_round` is expected to fail.
