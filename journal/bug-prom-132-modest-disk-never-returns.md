@@ -14,3 +14,9 @@
 | The share of the uploads alone | With few sites and the main job's model it is 2.7 MB/s, which a disk of 8 MiB/s passes, although that needs 10 s for one model. |
 | The peers write probes of the same size | They are under the round's load and the degraded disk is idle, so it would look comparable. Those probes would also delay the healthy majority's commits. |
 | A reference from the node's start | It is wrong if the disk was throttled or busy then. |
+
+| The main job in virtual time, one seed; rounds in seconds, none with a site cut off | Before | After |
+| --- | --- | --- |
+| `replica_sweep leader:mibps=8`; `follower:mibps=20` | 342; 340 | 342; 340 |
+| The first leader's disk stays at 8 MiB/s for seven rounds | 342, 364, 365, 359, 360, 361, 351 | 342, 364, 365, 359, 359, 361, 351 |
+| Sites' moves in its fourth and fifth round, when it returns once | 0, 0 | 11, 43 |
