@@ -30,7 +30,7 @@ POINTS = (
     "leader:mibps=8",
     "follower:mibps=20",
     "follower:cpu=300",
-    "leader:cut=200@330",
+    "leader:cut=200@280",
 )
 _POINT_PATTERN = re.compile(r"(leader|follower):(link|disk|mibps|cpu|cut)=([\d.]+)(?:@([\d.]+))?")
 
@@ -59,6 +59,8 @@ def run_point(point, seed=0, round_count=3, **options):
         results = [job.run_round()]
         world.scheduler.call_later(float(delay_seconds), start_fault)
         results.append(job.run_round())
+        if not nodes:
+            raise ValueError(f"point={point!r} starts after the round's {results[1].seconds:.0f} s")
         job.set_node_mbps(nodes[0], NODE_MBPS)
         job.set_disk_mibps(nodes[0], None)
         nodes[0].disk.fsync_seconds, nodes[0].cpu_slowdown = HEALTHY_FSYNC_SECONDS, 1.0
