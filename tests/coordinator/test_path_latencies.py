@@ -1,5 +1,6 @@
 import pytest
 
+from secagg.coordinator.health_reporter import HealthReporter
 from secagg.coordinator.path_latencies import PathLatencies
 
 
@@ -32,6 +33,16 @@ def test_removed_node_hides_no_queue():
     latencies.keep_paths({"a"})
 
     assert latencies.is_link_full
+
+
+def test_last_probes_of_an_idle_cluster_show_no_full_link():
+    health = HealthReporter()
+    health.latencies = create_latencies({"a": [0.07, 0.39], "b": [0.14, 0.39]})
+    assert health.is_link_full
+
+    health.set_idle(True)
+
+    assert not health.is_link_full
 
 
 def test_neither_jitter_nor_one_handshake_is_a_standing_queue():

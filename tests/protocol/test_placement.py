@@ -87,11 +87,30 @@ def test_node_that_is_throttled_during_a_common_overload_becomes_slow():
     assert is_slow_node(cluster.weights, "node-0")
 
 
+def test_no_majority_is_slow():
+    cluster = Cluster(6e6, 500e6, 500e6)
+    cluster.run_for(60)
+    cluster.capacities["node-1"] = 6e6
+    for _ in range(120):
+        cluster.run_for(1)
+        assert sum(is_slow_node(cluster.weights, name) for name in cluster.capacities) <= 1
+
+
 def test_short_congestion_changes_no_weight():
     cluster = Cluster(10e6, 500e6, 500e6)
     for _ in range(20):
         cluster.run_for(2)
         cluster.run_for(6, 0)
+
+    assert cluster.change_count == 0
+
+
+@pytest.mark.parametrize("peer_capacity", [75e6, 500e6])
+def test_node_that_is_briefly_a_third_slower_keeps_its_weight(peer_capacity):
+    cluster = Cluster(48e6, peer_capacity, peer_capacity)
+    for _ in range(5):
+        cluster.run_for(12)
+        cluster.run_for(12, DEMAND / 2)
 
     assert cluster.change_count == 0
 
@@ -115,6 +134,50 @@ def test_recovered_node_regains_its_share_sooner_if_its_peers_need_it(peer_capac
     assert cluster.get_demands()["node-1"] <= peer_capacity
 
 
+def test_node_that_stays_slow_is_tried_ever_less():
+    cluster = Cluster(31e6, 500e6, 500e6)
+    cluster.run_for(2 * WORKLOAD.round_seconds)
+    cluster.change_count = 0
+    cluster.run_for(20 * WORKLOAD.round_seconds)
+
+    assert 0 < cluster.change_count <= 40
+    cluster.capacities["node-0"] = 500e6
+    cluster.run_for(4 * WORKLOAD.round_seconds)
+    assert cluster.weights == {}
+
+
+def test_node_returns_with_its_full_weight_unless_its_absence_was_brief():
+    controller, weights = WeightController(), {"node-0": MIN_WEIGHT, "node-1": 0.25}
+    results = [
+        controller.reset_absent_nodes(
+            weights, {"node-1"}, WORKLOAD, fraction * WORKLOAD.stall_seconds
+        )
+        for fraction in (0, 0.5, 1)
+    ]
+
+    assert results == [weights, weights, {"node-1": 0.25}]
+
+
+def test_falling_throughput_after_a_reduction_does_not_compound_it():
+    controller, weights = WeightController(), {}
+    for step in range(1, 29):
+        rate = 45e6 * weights.get("node-0", 1.0)
+        samples = {"node-0": NodeSample(HealthReport(is_congested=True, received_rate=rate))}
+        samples |= dict.fromkeys(("node-1", "node-2"), NodeSample(HealthReport(received_rate=1e8)))
+        weights = controller.adjust_weights(weights, samples, WORKLOAD, step * TICK_SECONDS)
+
+    assert 1 / 16 < weights["node-0"] < 1 / 2
+
+
+def test_one_congested_peer_needs_a_recovered_node():
+    cluster = Cluster(3e6, 500e6, 500e6)
+    cluster.run_for(60)
+    cluster.capacities = {"node-0": 500e6, "node-1": 100e6, "node-2": 500e6}
+    cluster.run_for(30)
+
+    assert cluster.weights.get("node-0", 1.0) >= 1 / 8
+
+
 def test_new_controller_continues_from_the_published_weights():
     cluster = Cluster(31e6, 500e6, 500e6)
     cluster.run_for(30)
@@ -130,6 +193,8 @@ def test_new_controller_continues_from_the_published_weights():
     [
         ({"disk_seconds": 2.0}, True),
         ({"step_seconds": 0.1}, True),
+        ({"queued_demand_rate": 120e6}, True),
+        ({"queued_demand_rate": 90e6}, False),
         ({"probe_rates": {"node-1": 1e6, "node-2": 1e6}}, True),
         ({"probe_rates": {"node-1": 1e6, "node-2": 1e8}}, False),
     ],

@@ -48,8 +48,12 @@ class HealthReporter:
         self.report = replace(self.report, **values)
 
     @property
+    def is_link_full(self) -> bool:
+        """An idle cluster's last probes may be minutes old, and include a handshake."""
+        return not self._is_idle and self.latencies.is_link_full
+
+    @property
     def has_standing_queue(self) -> bool:
-        """An idle cluster's last probes may be minutes old."""
         return not self._is_idle and self.latencies.has_standing_queue
 
     def set_idle(self, is_idle: bool) -> None:

@@ -73,6 +73,8 @@ class HealthReport(Document, frozen=True, kw_only=True, omit_defaults=True):
     """For `Workload.stall_seconds`, too few replicas for a majority have accepted blob bytes."""
     is_congested: bool = False
     """Whether the node delays its sites' transfers. It affects its weight, but no verdict."""
+    queued_demand_rate: float = 0.0
+    """The stated rates of its transfers, in the busier direction, while its probes show a queue."""
     certificate_expires_at: float | None = None
     """Unix seconds. It is for the status report, and affects no verdict."""
     is_refusing_sites: bool = False
@@ -199,9 +201,10 @@ def _measure_tasks(
     core_count = min(1.0, sum(report.cpu_load for report in sample.reports))
 
     def create_path_task(verb: str, rate: float) -> _Task:
+        """A link that carries one full transfer suffices, because its weight limits its load."""
         return _Task(
             _divide(workload.flow_rate, rate),
-            _divide(busy_rate, sample.total_rate),
+            _divide(min(busy_rate, workload.flow_rate), sample.total_rate),
             f"it {verb} other nodes at {rate * 8e-6:.3g} Mbps, "
             f"expected at least {workload.flow_rate * 8e-6:.3g}",
         )

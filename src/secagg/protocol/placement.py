@@ -1,9 +1,9 @@
 """Each node's weight, which is its share of the sites. No I/O; the caller passes the time.
 
 A paced or idle node does not show its capacity, so the weights follow congestion. A node that stays
-congested while its peers do not loses weight until its congestion ends. If its peers are congested
-too, all throughputs are capacities, and the weights become proportional to them. Nodes that are
-equally loaded keep their weights, whatever that load is.
+congested while its peers do not gets less than the share that its throughput covers. If its peers
+are congested too, all throughputs are capacities, and the weights become proportional to them.
+Nodes that are equally loaded keep their weights, whatever that load is.
 
 A node regains weight slowly, or quickly if its peers need it. No weight affects safety.
 journal/placement-weights.md has the measurements.
@@ -12,7 +12,7 @@ journal/placement-weights.md has the measurements.
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 from secagg.protocol.health import CPU_STEP_SECONDS, PROBE_SECONDS, NodeSample, Workload
@@ -26,15 +26,18 @@ _SLOW_WEIGHT = 1 / 2
 _STEP_FACTOR = 2.0
 _SIMILAR_RATE_FRACTION = 0.7
 """Of the peers' throughput. The sites of equal nodes differ by chance."""
+_EXCESS_DEMAND_FACTOR = 1.25
+"""Of a node's throughput. Sites overstate their rates by less."""
 _CONGESTED_FRACTION = 0.7
 _UNCONGESTED_FRACTION = 0.3
 """Both are of the recent time."""
 _LASTING_CONFIRMATION_COUNT = 3
-"""How long a node that keeps up with its peers may be the only congested one."""
+"""How long a node may be the only congested one before its weight halves, whatever its rate."""
 _SUSTAINED_CONFIRMATION_COUNT = 2
 """The time constant of `_NodeLoad.sustained_rate`."""
 _RECOVERY_FRACTION = 1 / 4
 """Of `round_seconds`: the time without congestion after which a weight doubles."""
+_MAX_RELAPSE_FACTOR = 8
 
 
 def is_slow_node(weights: Mapping[str, float], name: str) -> bool:
@@ -56,7 +59,9 @@ def _is_congested(name: str, samples: Mapping[str, NodeSample], workload: Worklo
     )
     # An unloaded node's probes may date from a restart. If not, they give it a verdict.
     is_loaded = samples[name].total_rate >= workload.flow_rate / 2
-    return core.is_congested or (has_slow_probe and is_loaded)
+    # Loaded peers or a busy event loop also delay all probes, but none of the node's transfers.
+    is_link_full = core.queued_demand_rate > _EXCESS_DEMAND_FACTOR * samples[name].total_rate
+    return core.is_congested or is_link_full or (has_slow_probe and is_loaded)
 
 
 @dataclass
@@ -69,16 +74,33 @@ class _NodeLoad:
     """A slower average, which outlasts a dip of `rate`."""
     capacity: float = 0.0
     """The throughput at `congested_at`."""
+    peak_rate: float = 0.0
+    """A decaying maximum of `rate` under congestion. `rate` also falls when sites leave."""
+    weight: float = 1.0
     congested_at: float = -math.inf
+    uncongested_at: float = 0.0
     alone_since: float = math.inf
     """Since when the node has been congested while most of its peers have not."""
     adjusted_at: float = -math.inf
+    was_raised: bool = False
+    """By the last adjustment."""
+    relapse_factor: int = 1
+    """It delays the first rise after congestion, so a node that stays slow is tried ever less."""
+
+    def record_adjustment(self, now: float, *, is_raised: bool) -> None:
+        if self.was_raised and not is_raised:
+            self.relapse_factor = min(2 * self.relapse_factor, _MAX_RELAPSE_FACTOR)
+        self.adjusted_at, self.was_raised = now, is_raised
 
     def add_sample(self, rate: float, gain: float, now: float, *, is_congested: bool) -> None:
         self.congestion += gain * (is_congested - self.congestion)
         self.rate += gain * (rate - self.rate)
+        self.peak_rate *= (1 - gain) ** (1 / (2 * _LASTING_CONFIRMATION_COUNT))
         if self.congestion >= _CONGESTED_FRACTION:
             self.congested_at, self.capacity = now, max(self.rate, self.sustained_rate)
+            self.peak_rate = max(self.peak_rate, self.rate)
+        elif self.congestion <= _UNCONGESTED_FRACTION:
+            self.uncongested_at, self.peak_rate = now, 0.0
 
 
 class WeightController:
@@ -87,6 +109,18 @@ class WeightController:
     def __init__(self) -> None:
         self._loads: dict[str, _NodeLoad] = defaultdict(_NodeLoad)
         self._updated_at = 0.0
+        self._linked_at: dict[str, float] = {}
+
+    def reset_absent_nodes(
+        self, weights: NodeWeights, linked_names: Collection[str], workload: Workload, now: float
+    ) -> NodeWeights:
+        """A node that is being cut off looks congested, but should return with its full share."""
+        self._linked_at = {
+            name: now if name in linked_names else self._linked_at.get(name, now)
+            for name in weights
+        }
+        oldest_time = now - workload.stall_seconds
+        return {name: item for name, item in weights.items() if self._linked_at[name] > oldest_time}
 
     def adjust_weights(
         self,
@@ -107,13 +141,17 @@ class WeightController:
             load = self._loads[name]
             load.sustained_rate += sustained_gain * (sample.total_rate - load.sustained_rate)
             load.add_sample(sample.total_rate, gain, now, is_congested=is_congested)
+            load.weight = weights.get(name, 1.0)
         new_weights = dict(weights)
         for name, load in self._loads.items():
             peers = [item for item in self._loads.values() if item is not load]
-            weight = weights.get(name, 1.0)
-            target = _select_weight(weight, load, peers, workload, now) if peers else weight
+            weight = load.weight
+            target = _select_weight(load, peers, workload, now) if peers else weight
             if (target := round(min(max(target, MIN_WEIGHT), 1.0), 5)) != weight:
-                new_weights[name], load.adjusted_at = target, now
+                new_weights[name] = load.weight = target
+                load.record_adjustment(now, is_raised=target > weight)
+            elif now > load.adjusted_at + 2 * workload.round_seconds and weight == 1:
+                load.was_raised, load.relapse_factor = False, 1
         highest = max((new_weights.get(name, 1.0) for name in samples), default=1.0)
         return {name: item / highest for name, item in new_weights.items() if item < highest}
 
@@ -121,22 +159,24 @@ class WeightController:
 def _get_min_weight(
     load: _NodeLoad, peers: list[_NodeLoad], workload: Workload, now: float
 ) -> float:
-    """A congested node is not slow if its peers were recently congested at a similar throughput.
+    """A congested node is not slow if a peer was recently congested and throughputs are similar.
 
     Under a common overload the congestion alternates between the nodes. Uploads would leave each
-    of them in turn, and repeat their bytes on a node that is no faster.
+    of them in turn, and repeat their bytes on a node that is no faster. No majority is ever slow.
     """
+    if 2 * (1 + sum(item.weight < _SLOW_WEIGHT for item in peers)) > 1 + len(peers):
+        return _SLOW_WEIGHT
     min_time = now - _RECOVERY_FRACTION * workload.round_seconds
-    if any(item.congested_at < min_time for item in peers):
+    if all(item.congested_at < min_time for item in peers):
         return MIN_WEIGHT
     peer_capacity = statistics.mean(max(item.capacity, item.rate) for item in peers)
     return _SLOW_WEIGHT if load.capacity >= _SLOW_WEIGHT * peer_capacity else MIN_WEIGHT
 
 
 def _select_weight(
-    weight: float, load: _NodeLoad, peers: list[_NodeLoad], workload: Workload, now: float
+    load: _NodeLoad, peers: list[_NodeLoad], workload: Workload, now: float
 ) -> float:
-    is_congested = load.congestion >= _CONGESTED_FRACTION
+    weight, is_congested = load.weight, load.congestion >= _CONGESTED_FRACTION
     peer_congestion = statistics.median_high(item.congestion for item in peers)
     is_alone = is_congested and peer_congestion <= _UNCONGESTED_FRACTION
     load.alone_since = min(load.alone_since, now) if is_alone else math.inf
@@ -144,18 +184,24 @@ def _select_weight(
         load.adjusted_at = now
     if now < load.adjusted_at + workload.confirmation_seconds:
         return weight  # The reports do not show the effect of the last change yet.
+    lasting_seconds = _LASTING_CONFIRMATION_COUNT * workload.confirmation_seconds
     if is_congested:
-        peer_rate = statistics.mean(item.rate for item in peers)
-        ratio = load.rate / peer_rate if load.rate < _SIMILAR_RATE_FRACTION * peer_rate else 1.0
-        lasting_seconds = _LASTING_CONFIRMATION_COUNT * workload.confirmation_seconds
-        if is_alone and (ratio < 1 or now >= load.alone_since + lasting_seconds):
-            weight *= ratio / _STEP_FACTOR
-        elif ratio < _SIMILAR_RATE_FRACTION * weight:
-            weight = ratio
-        return max(weight, _get_min_weight(load, peers, workload, now))
+        full_rate = sum(item.rate for item in peers) / sum(item.weight for item in peers)
+        is_lasting = now >= max(load.alone_since, load.adjusted_at) + lasting_seconds
+        target = weight / _STEP_FACTOR if is_lasting else weight
+        # A healthy node's bandwidth budget often holds it somewhat below its peers for seconds.
+        is_brief = now < load.uncongested_at + lasting_seconds
+        if load.peak_rate < (_SLOW_WEIGHT if is_brief else _SIMILAR_RATE_FRACTION) * full_rate:
+            share = load.peak_rate / full_rate
+            if is_alone:  # Checkpoints and probes take more of a slower link, so its margin grows.
+                share *= share if weight >= _SLOW_WEIGHT else 1 / _STEP_FACTOR
+            target = share if share < _SIMILAR_RATE_FRACTION * weight else target
+        return max(target, min(weight, _get_min_weight(load, peers, workload, now)))
     if load.congestion > _UNCONGESTED_FRACTION:
         return weight
-    is_needed = statistics.median_low(item.congestion for item in peers) >= _CONGESTED_FRACTION
-    quiet_seconds = now - max(load.congested_at, load.adjusted_at)
+    is_needed = now >= load.congested_at + (load.relapse_factor - 1) * lasting_seconds and any(
+        item.congestion >= _CONGESTED_FRACTION and item.weight > weight for item in peers
+    )
+    quiet_seconds = min((now - load.congested_at) / load.relapse_factor, now - load.adjusted_at)
     has_recovered = quiet_seconds >= _RECOVERY_FRACTION * workload.round_seconds
     return weight * _STEP_FACTOR if is_needed or has_recovered else weight

@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -31,6 +32,27 @@ async def enqueue_requests(queue, requests):
 
 def list_started_keys(requests):
     return [item.key for item in requests if item.has_started.is_set()]
+
+
+@pytest.mark.parametrize(
+    ("count", "options", "max_wait_seconds", "is_late"),
+    [
+        pytest.param(2, {}, 0, False, id="short_wait"),
+        pytest.param(20, {}, 0, True, id="long_wait"),
+        pytest.param(20, {}, 100, False, id="before_the_target"),
+        pytest.param(20, {"is_prefetch": True}, 0, False, id="prefetches"),
+        pytest.param(20, {"is_background": True}, 0, False, id="background"),
+    ],
+)
+def test_only_a_wait_that_delays_the_attempt_is_late(count, options, max_wait_seconds, is_late):
+    async def check():
+        pacer = SimpleNamespace(max_wait_seconds=max_wait_seconds, can_start=lambda *_: True)
+        queue = TransferQueue(create_full_budget(), pacer=pacer)
+        await enqueue_requests(queue, [create_request(key, **options) for key in range(count)])
+        assert queue.is_waiting_for_bandwidth
+        assert queue.is_late(5) == is_late
+
+    asyncio.run(check())
 
 
 def test_least_slack_starts_first():

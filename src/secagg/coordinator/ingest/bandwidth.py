@@ -25,6 +25,7 @@ SAMPLE_SECONDS = 0.5
 ADJUSTMENT_SECONDS = 4 * SAMPLE_SECONDS
 """Also the time constant of a transfer's measured rate."""
 _ADJUSTMENT_FACTOR = 1.125
+_EXPECTED_GROWTH_FACTOR = 2
 _MIN_IDLE_FRACTION = 0.08
 """Of the CPU. The budget falls below this fraction, and rises above twice as much."""
 _REQUIRED_RATE_FACTOR = 2
@@ -87,8 +88,8 @@ class BandwidthBudget:
 
     def __init__(self) -> None:
         self.worker_count = 0
-        self.has_grown = False
-        """At the last adjustment. Transfers that wait then show no limit of the node."""
+        self._has_grown = False
+        """At the last adjustment."""
         self._burst_count = 0
         self._max_transfer_demand = _FAST_RATE
         self._transfers: dict[Hashable, _Transfer] = {}
@@ -114,6 +115,15 @@ class BandwidthBudget:
     @property
     def throughput(self) -> float:
         return sum(item.rate for item in self._transfers.values())
+
+    @property
+    def stated_rate(self) -> float:
+        return sum(item.stated_rate for item in self._transfers.values())
+
+    @property
+    def expected_throughput(self) -> float:
+        """Socket buffers can make a full link's budget grow too, so growth promises little."""
+        return self.throughput * (_EXPECTED_GROWTH_FACTOR if self._has_grown else 1)
 
     @property
     def is_idle(self) -> bool:
@@ -169,7 +179,7 @@ class BandwidthBudget:
             if now - transfer.sampled_at < 2 * ADJUSTMENT_SECONDS
         }
         transfers, rate = self._list_counted_transfers(), self.rate
-        previous_demand, self.has_grown = self._max_transfer_demand, False
+        previous_demand, self._has_grown = self._max_transfer_demand, False
         if not self._has_refused:
             # The next burst has other sites, and could start all of them before the first sample.
             self._max_transfer_demand = min(self._max_transfer_demand, _FAST_RATE)
@@ -199,7 +209,7 @@ class BandwidthBudget:
         self._max_transfer_demand = max(
             rate / self._max_fast_count, _FAST_RATE / _FAST_TRANSFERS_PER_WORKER
         )
-        self.has_grown, self._has_refused = self._max_transfer_demand > previous_demand, False
+        self._has_grown, self._has_refused = self._max_transfer_demand > previous_demand, False
         logger.debug(
             "transfer_count=%d throughput=%.0f idle_fraction=%.2f is_link_full=%d budget=%.0f",
             len(self._transfers),

@@ -193,7 +193,7 @@ class IngestOwner:
         meter = CpuMeter()
         while True:
             if not self._has_transfers():
-                self._services.health.set_measurements(is_congested=False)
+                self._services.health.set_measurements(is_congested=False, queued_demand_rate=0.0)
                 self._services.health.latencies.is_node_busy = False
                 self._announce_link_load(has_queue=False, is_idle=True)
                 await self._transfers_changed.wait_until(self._has_transfers)
@@ -207,7 +207,7 @@ class IngestOwner:
                 cpu_load / get_usable_core_count(),
                 report.step_seconds,
             )
-            is_link_full = self._services.health.latencies.is_link_full
+            is_link_full = self._services.health.is_link_full
             for budget in (self._upload_budget, self._download_budget):
                 budget.adjust_rate(
                     get_monotonic_time(),
@@ -221,7 +221,15 @@ class IngestOwner:
             self._pause_prefetches(is_link_full=is_link_full)
             self._announce_link_load(has_queue=self._services.health.has_standing_queue)
             self._download_queue.start_transfers()
-            self._services.health.set_measurements(is_congested=self._is_congested())
+            self._report_congestion()
+
+    def _report_congestion(self) -> None:
+        health = self._services.health
+        rate = max(self._upload_budget.stated_rate, self._download_budget.stated_rate)
+        health.set_measurements(
+            is_congested=self._is_congested(),
+            queued_demand_rate=rate if health.has_standing_queue else 0.0,
+        )
 
     def _announce_link_load(self, *, has_queue: bool, is_idle: bool = False) -> None:
         """Only the probes of other nodes count. Slowed transfers may be due to the sites' links."""
@@ -243,15 +251,12 @@ class IngestOwner:
 
     def _is_congested(self) -> bool:
         """Whether the link, the CPU or the disk delays transfers. Pacing does not count."""
-        queues = [ingest.queue for ingest in self._ingests.values()]
-        uploads, downloads = self._upload_budget, self._download_budget
+        queues = [self._download_queue, *(ingest.queue for ingest in self._ingests.values())]
+        min_seconds = self._links.workload.confirmation_seconds
         return (
-            any(queue.is_waiting_for_disk for queue in queues)
-            or (any(queue.is_waiting_for_bandwidth for queue in queues) and not uploads.has_grown)
-            or (self._download_queue.is_waiting_for_bandwidth and not downloads.has_grown)
-            or uploads.are_transfers_slowed
-            or downloads.are_transfers_slowed
-            or self._services.health.has_standing_queue
+            any(queue.is_waiting_for_disk or queue.is_late(min_seconds) for queue in queues)
+            or self._upload_budget.are_transfers_slowed
+            or self._download_budget.are_transfers_slowed
         )
 
     def _pause_prefetches(self, *, is_link_full: bool) -> None:

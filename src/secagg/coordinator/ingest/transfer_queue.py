@@ -97,6 +97,18 @@ class TransferQueue:
     def is_waiting_for_bandwidth(self) -> bool:
         return bool(self._requests) and not (self.is_waiting_for_disk or self._is_waiting_for_pacer)
 
+    def is_late(self, min_seconds: float) -> bool:
+        """Whether the transfers that an open attempt awaits wait longer than the pacer allows.
+
+        A wait below `min_seconds` does not count. The budget of a healthy node stalls often, and
+        prefetches wait by design.
+        """
+        if not self.is_waiting_for_bandwidth:
+            return False
+        awaited = (item for item in self._requests if not (item.is_prefetch or item.is_background))
+        seconds = max(min_seconds, self._pacer.max_wait_seconds if self._pacer else 0.0)
+        return sum(item.size for item in awaited) > seconds * self._budget.expected_throughput
+
     async def acquire_transfer_slot(self, request: TransferRequest, timeout_seconds: float) -> None:
         """Raise RequestError with the code BUSY if the site must ask again."""
         bisect.insort(self._requests, request, key=lambda item: item.priority)

@@ -43,6 +43,14 @@ class UploadPacer:
             return self._started_at
         return self._started_at + _TARGET_FRACTION * phase_seconds
 
+    @property
+    def max_wait_seconds(self) -> float:
+        """How long the waiting uploads may take without a risk for the end of the phase."""
+        now, target_time = self._get_time(), self._get_target_time()
+        if target_time == self._started_at:
+            return 0.0
+        return max(target_time - now, (self.expected_end - now) / RATE_VARIATION)
+
     def _get_required_rate(self, waiting_size: int, now: float) -> float:
         """Return the rate that ends nearly all uploads by the target time, which is after `now`."""
         taper_seconds = _TAPER_FRACTION * (self.expected_end - self._started_at)

@@ -296,11 +296,13 @@ class Leadership:
 
     def _adjust_weights(self, now: float) -> None:
         hub, peers = self._hub, self._services.peers
-        names = {node.name for node in hub.list_nodes()}.difference(peers.degradations)
+        linked_names, workload = {node.name for node in hub.list_nodes()}, self._links.workload
+        names = linked_names.difference(peers.degradations)
         samples = {name: item for name, item in hub.collect_samples().items() if name in names}
         is_leader = peers.leader_name == peers.config.name
         published = hub.weights if is_leader else peers.weights
-        weights = self._weights.adjust_weights(published, samples, self._links.workload, now)
+        weights = self._weights.reset_absent_nodes(published, linked_names, workload, now)
+        weights = self._weights.adjust_weights(weights, samples, workload, now)
         if is_leader and weights != published:
             text = ", ".join(f"{name}={weights.get(name, 1):.2f}" for name in sorted(names))
             logger.info("the weights of the nodes are now %s", text)
