@@ -415,6 +415,22 @@ def test_transfer_that_an_overloaded_site_delays_gives_no_upper_bound(is_blockin
     assert math.isfinite(uplink.estimator.max_rate) == has_upper_bound
 
 
+@pytest.mark.parametrize(
+    ("rate_fraction", "is_mirrored", "should_move"),
+    [(1.0, True, False), (0.6, True, True), (0.6, False, False), (0.2, False, True)],
+)
+def test_admitted_upload_leaves_a_slow_node_only_if_it_is_starved(
+    monkeypatch, rate_fraction, is_mirrored, should_move
+):
+    uplink, started_at = create_link(SLOW_RATE).upload, get_monotonic_time()
+    with uplink.record_admission(MODEL_BYTES, lambda: MODEL_BYTES // 2):
+        assert not uplink.should_move_uploads(is_mirrored=is_mirrored)
+        monkeypatch.setattr(link, "get_monotonic_time", lambda: started_at + 10)
+        uplink.add_bytes(int(10 * rate_fraction * SLOW_RATE))
+
+        assert uplink.should_move_uploads(is_mirrored=is_mirrored) == should_move
+
+
 def test_slow_node_neither_lowers_the_rate_nor_proves_a_slow_link(transfers):
     transfers.direction._connection.is_node_slow = True
     transfers.run_transfer(lambda _: 0.8, size=0.8 * 100 * SLOW_RATE)

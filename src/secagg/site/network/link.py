@@ -279,18 +279,22 @@ class Direction:
         """Whether the admitted uploads end sooner on another node than on this slow one.
 
         That node copies their prefixes. Without a mirror it may fail to, so the gain must pay for a
-        repetition.
+        repetition. A mirror is not certain either, so no upload moves while it gets its rate.
         """
         state, now = self._state, get_monotonic_time()
         bytes_left = sum(get_bytes_left() for _, get_bytes_left in state.admitted_uploads)
-        if bytes_left <= _BUFFERED_BYTES or is_mirrored:
-            return bytes_left > _BUFFERED_BYTES
+        if bytes_left <= _BUFFERED_BYTES:
+            return False
         sampled_at, byte_count = state.slow_node_sample or (now, state.byte_count)
         state.slow_node_sample = (sampled_at, byte_count)
         if now < sampled_at + self._get_stall_seconds():
             return False
         rate = (state.byte_count - byte_count) / (now - sampled_at)
-        return bytes_left * self.rate > rate * sum(size for size, _ in state.admitted_uploads)
+        if _RATE_TOLERANCE * (rate + CHUNK_BYTES / (now - sampled_at)) >= self.rate:
+            return False
+        return is_mirrored or bytes_left * self.rate > rate * sum(
+            size for size, _ in state.admitted_uploads
+        )
 
     async def wait_for_turn(self, size: int, *, is_background: bool = False) -> None:
         transfer = self._background if is_background else self._transfer
