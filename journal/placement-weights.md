@@ -7,6 +7,8 @@ its 15 GB of uploads. The round took 591 s on separate machines and cut off a li
 
 The limit is the good day: two healthy replicas carry the main job, so a slow one should cost only the time until it is noticed, and one reconnection of the slowest site.
 
+This is the first design. [placement-on-real-processes.md](placement-on-real-processes.md) changes its signals, its steps and its moves.
+
 ## The design
 
 1. Each core reports one bit, `is_congested`: transfers wait for the disk, or for a bandwidth budget that has stopped growing; three quarters of them run below
