@@ -31,6 +31,11 @@ at 150 Mbps from 30 s into the uploads, the sites send 42.3 GB instead of 44.5, 
 That gains nothing on a slower link: 46.6 GB at `follower:link=50@200` and 50.4 GB at `leader:link=100@200`, against 41.3 on a good day, with and without it. Both rounds take 343 s, or 8 s more than the good day.
 A link of 100 Mbps moves 1.7 GB in the remaining 135 s, and 9 GB are repeated, so only mirrors of all uploads could avoid that. They would double the nodes' traffic on every good day.
 
+## The lowest weight
+
+`leader:link=100` took 527 s in virtual time, because the few sites whose hash kept them on the node at 1/32 saturated its link, and no lower weight existed.
+All sites now avoid a node with that weight, which gives 334 s. `follower:link=100` then takes 340 s, and `follower:link=150@120` 343 s.
+
 ## The verdict for a link below its share
 
 It is deleted: a link that carries one full transfer, 43 Mbps in the main job, is not degraded. It made no difference in two paired runs in virtual time (`leader:link=100`, and the follower above).

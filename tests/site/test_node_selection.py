@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from secagg.protocol.messages import Endpoint
+from secagg.protocol.placement import MIN_WEIGHT
 from secagg.site.network.node_selection import NodeSelector
 
 ENDPOINTS = tuple(Endpoint(f"replica-{index}", "node.invalid", 1) for index in range(3))
@@ -97,6 +98,15 @@ def test_lower_weight_moves_only_that_nodes_sites_and_leaves_it_its_share():
     assert count_sites(sites, 0.0) == pytest.approx([100, 400, 400], abs=35)
     left_nodes = {old for old, site in zip(initial_nodes, sites, strict=True) if site.node != old}
     assert left_nodes == {ENDPOINTS[0]}
+
+
+def test_node_with_the_lowest_weight_keeps_no_site():
+    sites = [SimulatedSite(f"site-{index}") for index in range(900)]
+    for site in sites:
+        site.selector.set_weights({ENDPOINTS[0].name: MIN_WEIGHT})
+    count_sites(sites, 0.0)
+
+    assert all(site.node != ENDPOINTS[0] for site in sites)
 
 
 def test_site_with_a_slow_link_uses_a_slow_node_only_if_it_reaches_no_other():

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from secagg.protocol.messages import Endpoint
-from secagg.protocol.placement import is_slow_node
+from secagg.protocol.placement import MIN_WEIGHT, is_slow_node
 from secagg.protocol.wire import compute_digest
 
 _RETURN_DELAY_FACTOR = 4
@@ -93,6 +93,8 @@ class NodeSelector:
         A suspected node is skipped for `min_delay_seconds`, and longer after each failed return.
         """
         announced = self.endpoints[: len(self._announced_names)]
+        # Even the share of the lowest weight can saturate such a node, and it has no lower one.
+        announced.sort(key=lambda item: self._weights.get(item.name, 1.0) <= MIN_WEIGHT)
         if avoids_slow_nodes:
             announced.sort(key=lambda item: self.is_slow(item.name))
         for endpoint in announced:
