@@ -111,9 +111,19 @@ def test_full_link_carries_only_the_mirrors_of_few_narrow_uploads(
     for slot in (0, 150):
         receive_prefix(state, slot, SLOW_RATE, 1000)
 
-    ranges = state.plan_mirrors(390, 400, is_congested=False, is_link_full=is_link_full)
+    ranges = state.plan_mirrors(200, 210, is_congested=False, is_link_full=is_link_full)
 
     assert {item.slot for item in ranges} == expected_slots
+
+
+def test_full_link_still_carries_what_a_site_could_not_repeat_before_the_deadline():
+    state = create_state()
+    state.run.upload_format.is_narrow = lambda slot: False
+    receive_prefix(state, 0, SLOW_RATE, 1000)
+
+    ranges = state.plan_mirrors(390, 400, is_congested=False, is_link_full=True)
+
+    assert [item.slot for item in ranges] == [0]
 
 
 def test_backlog_lasts_until_a_commit_or_until_commits_are_overdue():
