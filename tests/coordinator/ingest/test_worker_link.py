@@ -130,6 +130,30 @@ def test_only_a_fast_prefetch_yields_to_uploads_on_a_full_link(
     assert asyncio.run(reserve_download()) == expected_outcome
 
 
+@pytest.mark.parametrize("has_opened", [False, True])
+def test_download_at_a_publication_does_not_yield_to_the_ended_uploads(monkeypatch, has_opened):
+    monkeypatch.setattr(Settings, "liveness_timeout_seconds", 0.01)
+
+    async def reserve_download():
+        services = create_services()
+        run = SimpleNamespace(context=SimpleNamespace(position_by_index={0: 0}))
+        services.links.views["default"] = SimpleNamespace(
+            next_sample=set() if has_opened else {0}, run=run if has_opened else None
+        )
+        owner = IngestOwner(services)
+        owner._wait_for_pacer = AsyncMock()
+        owner._ingests = {b"run": Mock()}
+        owner._pause_prefetches(is_link_full=True)
+        owner._ingests.clear()
+        model = ModelDownload(
+            site_index=0, size=30_000_000, bytes_left=30_000_000, is_sampled=False
+        )
+        await owner._reserve_download("key", ReserveDownload(0, model.size, 250_000, model=model))
+        return owner._download_budget.is_idle
+
+    assert asyncio.run(reserve_download()) is False
+
+
 @pytest.mark.parametrize("age_seconds", [100, 550])
 def test_sampled_site_on_a_fast_link_precedes_a_prefetch_on_a_slower_one(age_seconds):
     async def list_started_keys():
@@ -170,7 +194,9 @@ async def list_start_order(downloads):
     for job, age_seconds, rate, is_sampled in downloads:
         attempt = SimpleNamespace(opened_at=services.links.clock.get_time() - age_seconds)
         states[job] = SimpleNamespace(current_settings=Settings(), attempt=attempt)
-        services.links.views[job] = SimpleNamespace(next_sample=set() if job == "idle" else {0})
+        services.links.views[job] = SimpleNamespace(
+            next_sample=set() if job == "idle" else {0}, run=None
+        )
         model = ModelDownload(site_index=0, size=SIZE, bytes_left=SIZE, is_sampled=is_sampled)
         call = ReserveDownload(0, SIZE, rate, model=model, job=job)
         tasks.append(asyncio.create_task(owner._reserve_download(job, call)))
@@ -187,7 +213,7 @@ def test_refresh_for_an_idle_job_waits_on_a_full_link_even_if_it_is_slow(monkeyp
 
     async def reserve_download():
         owner = IngestOwner(services := create_services())
-        services.links.views["idle"] = SimpleNamespace(next_sample=set())
+        services.links.views["idle"] = SimpleNamespace(next_sample=set(), run=None)
         owner._pause_prefetches(is_link_full=True)
         model = ModelDownload(site_index=0, size=SIZE, bytes_left=SIZE, is_sampled=False)
         call = ReserveDownload(0, SIZE, 250_000, model=model, job="idle")

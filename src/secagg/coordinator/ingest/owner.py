@@ -338,9 +338,11 @@ class IngestOwner:
             return Reply(call.number, error=(ErrorCode.UNAVAILABLE, type(error).__name__))
 
     def _is_announced(self, call: messages.ReserveDownload) -> bool:
-        """Without a view, every site counts as announced."""
-        view = self._links.views.get(call.job)
-        return view is None or call.model is None or call.model.site_index in view.next_sample
+        """Without a view, every site is. A site may ask before it learns that it is sampled."""
+        if (view := self._links.views.get(call.job)) is None or call.model is None:
+            return True
+        sample = view.run.context.position_by_index if view.run else ()
+        return call.model.site_index in view.next_sample or call.model.site_index in sample
 
     async def _reserve_download(self, key: Hashable, call: messages.ReserveDownload) -> None:
         state = self._services.get_job(call.job).follower.get_loaded_state()
@@ -350,7 +352,7 @@ class IngestOwner:
         # A congested node makes idle sites measure slow links, so their refreshes are never urgent.
         is_refresh = is_prefetch and not self._is_announced(call)
         is_fast = call.rate > 0 and not is_slow(seconds_left, (call.size, call.rate))
-        can_wait = is_refresh or (is_prefetch and is_fast)
+        can_wait = is_refresh or (is_prefetch and is_fast and bool(self._ingests))
         paused_until = self._refreshes_paused_until if is_refresh else self._prefetches_paused_until
         if can_wait and (pause_seconds := paused_until - requested_at) > 0:
             await asyncio.sleep(min(pause_seconds, settings.liveness_timeout_seconds))
