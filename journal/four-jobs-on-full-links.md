@@ -106,11 +106,14 @@ They took over half of the links from the open attempts, and only then did the s
 | With F (stopped at 1,600 s) | | | | | 22 and rising |
 | With F and G (stopped at 2,000 s) | | | at least 1 | | 49 |
 | With an H that one sample of a less busy node could undo | 638; 758 | 564 | 0 | 0 | 25 |
-| **With F, G and H** | 649; **692** | 577 | 0 | 0 | 0 in period 3 |
+| **With F, G and H** | 649; **692** | 577 | 0 | 0 | 0 from 1,450 s on |
 
 | Other runs with F, G and H | Target, s | Longest interval in period 2; 3, s | Mean, s | Aborts; cut off |
 | --- | --- | --- | --- | --- |
 | 400 MB/s and a follower at a third, seed 0 | 842 | 745; 720 | 616 | 0; 0 |
+| 300 MB/s, seed 1 | 748 | 631; 720 | 559 | 0; 0 |
+| 400 MB/s, seed 0 | 600 | 573; **615** | 537 | 0; 0 |
+| 300 MB/s, seed 2, with the stricter congestion and moves of 72e7a37f | 748 | 584; 655 | 552 | 0; 0 |
 
 The gain of F in time was not measured by itself, nor H without G. One job's sweep is unchanged: `follower:link=250` takes 338 s, `leader:link=250` 341 s and `follower:link=50@250` 342 s.
 
