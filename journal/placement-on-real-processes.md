@@ -54,7 +54,12 @@ Virtual time, seed 0, the second round, on intermediate commits of this work. Th
 
 Real processes at half size, unpaired and loaded, with a follower at 200 Mbps from a tenth of the uploads: 220 and 216 s, against a limit of 190 s, and no site cut off.
 No weight changed before the first attempt any more. But in each of those two runs a healthy node was still lowered during the uploads, to 0.39 or less.
-The longer wait and the floors came after them, and **have not run on real processes.**
+The longer wait and the floors came after them. With those, one cold round without a fault changed no weight, where all three earlier ones had; the machine's load was only about 10, though.
+**The final rules have not met a fault on real processes.**
+
+On the final commit, in virtual time, `follower:link=250` takes 337 s, `leader:link=250` 342 s, `leader:link=400` 339 s and `leader:cut=200@280` 342 s.
+Two late throttles are slower than before: `leader:link=100@200` takes 351 s instead of 343, and `follower:link=80@170` with seed 3 takes 351 s instead of 332, against a good day of 324.
+The likely cause is that an upload must now prove its starvation before it moves; that was not isolated. The latter point repeats 10% of its bytes, as does `follower:cpu=100@140`.
 
 ## What failed
 
