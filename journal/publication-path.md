@@ -93,6 +93,42 @@ These commits need an independent review: "Pull blobs from the sender's memory",
 | Rebuild at the next node of the ring, which had the mirrors | The leader would still need the whole sum afterwards |
 | Pausing mirrors after every change of their target | It failed the test of a hung target, and only the loss of a leader adds traffic |
 
+## The step `decode` on replicas of 4 cores
+
+On separate machines (build d15f8f35, 570 survivors, four versions) the leader logged 3.5, 2.9, 2.9 and 2.3 s for it. The guess was that decoding is slow. It is not: **the step is mostly AES, and the peers started late.**
+
+| Part | CPU seconds | Source |
+| --- | --- | --- |
+| Masks: about 3,500 seeds, 280 GB | 13 to 20 | 21 GB/s on one thread here (`vaes256`), 14 on a busy hyperthread |
+| `decode_block`, 20M values, 61 tensors, bit planes, no server step | 0.41 to 0.52; 0.56 to 0.87 on 4 threads | Three runs at a load of 70. 44% is dither and grid, 37% the delta, 6% the checksum; 0.02 to 0.15 s is system time |
+| Hashing and writing 108 MB, without fsync | 0.04 to 0.05 each | The same runs |
+
+Serving the pulls and waits for the GIL were not measured. The leader removes about 30 GB during the reveal, so **the limit is about 1.6 s**: 250 GB at 3 x 56 GB/s, and the rest.
+
+The machines' CPU samples, one a second, show the leader at 3 to 3.9 busy cores, but the peers nearly idle for the first 1.2 to 1.8, 0.9, 1.0 and 0.5 s. The order matches that of the durations.
+The leader first finished its running batch of pairwise seeds (33 GB, up to 0.6 s) and the high words. Only then did it connect to the peers, which takes about five more round trips.
+
+**Change.** The first requests now go out before those two steps. The peers return masks and never touch the sum, so only the local threads must wait.
+Each connection makes one request until then, which bounds the memory. The peers get the same seeds after the same commit and reveal.
+
+The runs below alternate the real `MaskedSum.unmask_vector` of both versions. **The peers and the network are simulated** (thread pools behind 70 and 80 ms, 8 round trips for a connection's first request), and separate machines were not run again.
+Except in the last row, AES is a sleep of 14 GB/s on 3 x 4 threads.
+
+| Case | Before, s | After, s |
+| --- | --- | --- |
+| 0.1 s of the batch remains | 2.14, 2.18, 2.18 | 2.06, 2.14, 2.08 |
+| 0.3 s remains | 2.37, 2.38, 2.40 | 2.09, 2.16, 2.15 |
+| 0.5 s remains | 2.31, 2.35, 2.35 | 1.96, 1.95, 1.93 |
+| 0.5 s remains, and one peer never answers | 2.89, 2.83, 2.83 | 2.54, 2.55, 2.63 |
+| 0.1 s remains, with 10M high words | 3.38, 3.36, 3.37 | 3.15, 3.02, 3.13 |
+| The real kernel, 5M words on 3 x 1 threads, at a load of 60 | 1.52, 1.81, 1.46, 1.57 | 1.42, 1.58, 1.37, 1.50 |
+| Its CPU seconds | 2.91, 3.35, 2.86, 3.11 | 3.02, 3.21, 3.05, 3.54 |
+
+All eight real runs gave the same digest of the unmasked words. `test_peer_serves_only_its_first_requests_while_the_words_are_prepared` checks the order.
+
+The gain of 0.05 to 0.4 s does not reach the target of 5 s, and neither would the limit of this step. Two losses remain, both estimated and not tried.
+New connections cost about 0.4 s of the peers' time, which connections opened at the freeze would save. At the end the leader redoes the oldest delegated pieces, which are the next to arrive. The newest would save about 0.15 s, but a stalled peer would hold back the stream for longer.
+
 ## What stands in the way
 
 - **The target is missed at full size on this machine.** The simulated sites share its cores, so the three committee phases take 2.3 s instead of 0.9, and the leader unmasks alone. Separate machines were not run.

@@ -1,15 +1,20 @@
 """Each piece is unmasked exactly once, whatever the peers deliver."""
 
+import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from secagg.coordinator import unmasking
-from secagg.coordinator.unmasking import PieceQueue
+from secagg.coordinator.distances import Distances
+from secagg.coordinator.unmasking import PieceQueue, remove_masks
 from secagg.protocol.kernel import add_masks
 from secagg.protocol.sharing.keys import MaskSeeds
 from secagg.protocol.vector.model import BLOCK_VALUES
+from secagg.protocol.wire import decode
 
 WORD_COUNT = 6 * BLOCK_VALUES + 12_345
 SEEDS = MaskSeeds(bytes(range(32)), bytes(range(32, 48)))
@@ -91,3 +96,26 @@ def test_silent_peer_delays_its_block_by_a_quarter_of_the_vector(is_ahead, expec
 
     assert block_indexes == expected_indexes
     assert not queue.deliver_masks(start, expand_masks(start, stop))
+
+
+def test_peer_serves_only_its_first_requests_while_the_words_are_prepared(monkeypatch):
+    monkeypatch.setattr(unmasking, "_MIN_DISTRIBUTED_MASK_BYTES", 0)
+    words, requests = np.zeros(WORD_COUNT, np.uint32), []
+
+    async def serve_request(*arguments, body):
+        requests.append(request := decode(body, unmasking._MaskRequest))
+        return expand_masks(request.start, request.stop).tobytes()
+
+    async def prepare_words():
+        await asyncio.sleep(0.01)
+        assert len(requests) == unmasking._REQUESTS_PER_NODE
+        assert not words.any()
+        words[:] = 1
+
+    peers = Mock(distances=Distances(), client=SimpleNamespace(request=serve_request))
+    peers.list_other_nodes.return_value = [SimpleNamespace(name="peer", host="other-host")]
+    with ThreadPoolExecutor(2) as pool:
+        services, ranges = Mock(peers=peers, compute_pool=pool), [(0, WORD_COUNT)]
+        asyncio.run(remove_masks(services, words, SEEDS, ranges, prepare_words=prepare_words))
+
+    assert np.array_equal(words, expand_masks(0, WORD_COUNT) + 1)

@@ -7,7 +7,7 @@ import itertools
 import math
 import threading
 from collections import Counter, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import numpy as np
 from aiohttp import web
@@ -294,12 +294,14 @@ async def remove_masks(
     word_offset: int = 0,
     *,
     uses_distant_nodes: bool = True,
+    prepare_words: Callable[[], Awaitable[None]] | None = None,
 ) -> None:
     """`on_block` runs in a pool thread, once for each unmasked block of `BLOCK_VALUES`.
 
-    `word_offset` is the index of the first of `words` in the vector.
+    `word_offset` is the index of the first of `words` in the vector. `words` is untouched until
+    `prepare_words` has returned, while the peers already serve their first requests.
     """
-    loop = asyncio.get_running_loop()
+    loop, words_prepared = asyncio.get_running_loop(), asyncio.Event()
     masked_ranges = _clip_ranges(ranges, word_offset, word_offset + len(words))
     mask_size = 4 * seeds.count * sum(stop - start for start, stop in masked_ranges)
 
@@ -321,6 +323,7 @@ async def remove_masks(
                     ),
                 )
                 is_ahead = not queue.deliver_masks(word_range[0], np.frombuffer(body, np.uint32))
+                await words_prepared.wait()  # Until then, delivered masks accumulate in memory.
 
     # Nodes on this machine have no cores to add.
     nodes = [
@@ -341,6 +344,9 @@ async def remove_masks(
         if index < count
     ]
     try:
+        if prepare_words is not None:
+            await prepare_words()
+        words_prepared.set()
         await asyncio.gather(
             *(
                 loop.run_in_executor(services.compute_pool, queue.process_locally)

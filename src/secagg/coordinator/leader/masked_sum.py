@@ -139,19 +139,23 @@ class MaskedSum:
         self_seeds = await asyncio.to_thread(
             derive_self_mask_removal, run.state.digest, run.committed, secrets
         )
-        if self._removal is not None:
-            await self._removal
         seeds = join_seeds([self_seeds, *pairwise_seeds])
-        # Any block may need the high words, so they are unmasked first.
         offset = run.upload_format.value_count
-        await remove_masks(
-            self._services, total.words[offset:], seeds, self._ranges, word_offset=offset
-        )
         words = total.words[:offset]
+
+        async def prepare_words() -> None:
+            if self._removal is not None:
+                await self._removal
+            # Any block may need the high words, so they are unmasked first.
+            await remove_masks(
+                self._services, total.words[offset:], seeds, self._ranges, word_offset=offset
+            )
 
         def consume_block(block_index: int) -> None:
             on_block(block_index)
             discard_pages(words[block_index * BLOCK_VALUES :][:BLOCK_VALUES])
 
-        await remove_masks(self._services, words, seeds, self._ranges, consume_block)
+        await remove_masks(
+            self._services, words, seeds, self._ranges, consume_block, prepare_words=prepare_words
+        )
         return self_seeds.subtracted
