@@ -85,7 +85,11 @@ def test_slow_follower_hardly_delays_the_round(
     assert result.move_count <= OPTIONS["site_count"] / 2
 
 
-@pytest.mark.xfail(strict=True, reason="PROM-96: sites repeat the prefixes that have no mirror")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="PROM-96: sites repeat the prefixes that have no mirror",
+)
 def test_follower_that_is_throttled_during_the_uploads_makes_no_site_repeat_bytes(get_round_result):
     result, baseline = get_round_result("upload", 30, 150), get_round_result("keys")
 

@@ -106,24 +106,26 @@ def test_narrow_mirrors_exceed_that_space_only_if_they_are_few(narrow_count, is_
 def test_full_link_carries_only_the_mirrors_of_few_narrow_uploads(
     narrow_count, is_link_full, expected_slots
 ):
+    """Both sites have ample time to repeat their uploads before the deadline."""
     state = create_state()
     state.run.upload_format.is_narrow = lambda slot: slot < narrow_count
     for slot in (0, 150):
-        receive_prefix(state, slot, SLOW_RATE, 1000)
+        receive_prefix(state, slot, MEDIUM_RATE, 1000)
 
-    ranges = state.plan_mirrors(200, 210, is_congested=False, is_link_full=is_link_full)
+    ranges = state.plan_mirrors(100, 110, is_congested=False, is_link_full=is_link_full)
 
     assert {item.slot for item in ranges} == expected_slots
 
 
-def test_full_link_still_carries_what_a_site_could_not_repeat_before_the_deadline():
+def test_full_link_carries_all_that_a_slow_site_could_not_repeat_by_the_expected_end():
     state = create_state()
     state.run.upload_format.is_narrow = lambda slot: False
-    receive_prefix(state, 0, SLOW_RATE, 1000)
+    receive_prefix(state, 0, SLOW_RATE, SIZE - 1)
+    state.get_upload(0).mirrored_size = 0
 
-    ranges = state.plan_mirrors(390, 400, is_congested=False, is_link_full=True)
+    [mirror] = state.plan_mirrors(200, 400, is_congested=False, is_link_full=True)
 
-    assert [item.slot for item in ranges] == [0]
+    assert (SIZE - mirror.stop) / SLOW_RATE <= 400 - 200
 
 
 def test_backlog_lasts_until_a_commit_or_until_commits_are_overdue():

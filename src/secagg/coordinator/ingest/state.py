@@ -414,7 +414,7 @@ class IngestState:
 
         A narrow upload is mirrored whole: the round waits for its link, whose rate may vary.
         A short upload is mirrored only as far as its repetition would miss the upload deadline.
-        On a full link that applies to all uploads, except to narrow ones if those are few.
+        A full link carries only slow uploads' mirrors, and whole ones only if few are narrow.
         An empty range asks the mirror node for the size of its copy. The last byte is never
         mirrored, so that the copy is not added there too.
         """
@@ -424,18 +424,17 @@ class IngestState:
         ranges = []
         for upload in self.iterate_uploads(Stage.RECEIVING, *_WHOLE_STAGES):
             is_narrow = self.run.upload_format.is_narrow(upload.slot)
+            is_restricted = is_link_full and not (is_narrow and self._has_few_narrow_uploads)
             repeat = (upload.size, upload.link.rate)
             repeat_seconds = get_transfer_seconds(repeat)
             is_short = repeat_seconds < settings.liveness_timeout_seconds
             if repeat_seconds < settings.heartbeat_seconds or (
-                is_congested and (is_short or not is_slow(deadline - now, repeat))
+                (is_congested or is_restricted)
+                and (is_short or not is_slow(deadline - now, repeat))
             ):
                 continue
-            is_minimal = is_short or (
-                is_link_full and not (is_narrow and self._has_few_narrow_uploads)
-            )
-            end = repeat_deadline if is_minimal else min(expected_end, repeat_deadline)
-            is_whole = not is_minimal and is_narrow
+            end = repeat_deadline if is_short else min(expected_end, repeat_deadline)
+            is_whole = not is_short and is_narrow and not is_restricted
             start = upload.mirrored_size or 0
             slack_seconds = get_slack_seconds(
                 0.0 if is_whole else end - now - settings.heartbeat_seconds,

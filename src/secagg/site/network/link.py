@@ -419,9 +419,7 @@ class Direction:
         self.estimator.discard_transfer()
         status, rate = self._connection.status, (1 + self.estimator.byte_count) / elapsed_seconds
         # The node may be the cause, but leaving it can lose the bytes that it has staged.
-        # If its link is full, the weights decide, because the other nodes' links may be full too.
-        can_move = has_rate and not self._is_node_link_full
-        if can_move and status and is_slow(_get_window_seconds(status), (size, rate)):
+        if has_rate and status and is_slow(_get_window_seconds(status), (size, rate)):
             self._connection.move_to_next_node()
         raise UnavailableError(f"the transfer is incomplete after {elapsed_seconds:.1f} s")
 
