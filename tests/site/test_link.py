@@ -365,6 +365,16 @@ def test_site_leaves_a_node_on_which_its_transfer_would_be_slow(transfers, secon
     assert transfers.direction._connection.move_to_next_node.called is has_moved
 
 
+def test_slow_transfer_leaves_a_node_that_announces_a_full_link(transfers):
+    connection = transfers.direction._connection
+    connection.status = replace(connection.status, is_node_link_full=True)
+
+    with pytest.raises(UnavailableError, match="incomplete"):
+        transfers.run_transfer(lambda _: 0.15, size=200 * SLOW_RATE)
+
+    assert connection.move_to_next_node.called
+
+
 def test_connection_that_stalls_later_is_replaced(transfers):
     with pytest.raises(UnavailableError, match=r"after 40\.0 s"):
         transfers.run_transfer(lambda seconds: seconds < 20)
