@@ -11,6 +11,7 @@ from secagg.administration.authority.nodes import write_node_directory
 from secagg.administration.authority.record import Authority
 from secagg.cluster.etcd_process import get_client_url
 from secagg.cluster.eviction import EVICTION_POLL_SECONDS
+from secagg.concurrency import retry_until_available
 from secagg.errors import UnavailableError
 from secagg.identity.certificates import compute_key_digest, encode_certificate, load_certificate
 from secagg.identity.issuance import CertificateRequest
@@ -47,6 +48,17 @@ async def start_and_suspend_after_stop(*arguments):
         await asyncio.sleep(0.02)
 runtime.start_etcd = start_and_suspend_after_stop
 """
+
+DELAYED_CHILD_PREAMBLE = """
+import asyncio, pathlib, secagg.cluster.processes as processes
+run_children, marker_path = processes.ChildGroup.run, pathlib.Path({path!r})
+async def run_children_after_marker(*arguments):
+    while not marker_path.exists():
+        await asyncio.sleep(0.02)
+    await run_children(*arguments)
+processes.ChildGroup.run = run_children_after_marker
+"""
+COMMIT_WAIT_SECONDS = 20
 
 
 def trust_authority(path, replicas):
@@ -147,6 +159,7 @@ def test_successor_serves_only_after_the_restarts_so_that_the_next_replica_may_s
     with create_replicas(tmp_path) as replicas:
         authority, (replaced, stopped, survivor) = trust_authority(tmp_path, replicas), replicas
         start_replicas(*replicas)
+        assert_all_are_voters(replicas, {})
         processes = list_etcd_processes([stopped, survivor])
         replaced.kill()
         replaced.wipe_disk()
@@ -167,6 +180,7 @@ def test_revoked_member_is_removed_once_and_a_new_key_rejoins(tmp_path):
     with create_replicas(tmp_path) as replicas:
         authority = trust_authority(tmp_path, replicas)
         start_replicas(*replicas)
+        assert_all_are_voters(replicas, {})
         revoked, survivor, other = sort_leader_first(replicas)
         directory = revoked.directory
         processes = list_etcd_processes([survivor, other])
@@ -190,6 +204,35 @@ def test_revoked_member_is_removed_once_and_a_new_key_rejoins(tmp_path):
         assert len(member_ids) == 3
 
 
+async def retry_commit(replica):
+    """Raise `TimeoutError` unless a commit succeeds within `COMMIT_WAIT_SECONDS`."""
+    async with asyncio.timeout(COMMIT_WAIT_SECONDS):
+        async with close_on_exit(replica.create_client()) as client:
+            await retry_until_available(lambda: replica.request_child(client, "POST", {}), 0.05)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="HANG-149: the ledger waits for the acknowledgement of a revoked member",
+)
+def test_majority_commits_after_one_of_two_ledger_members_is_revoked(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        authority, (revoked, survivor, late) = trust_authority(tmp_path, replicas), replicas
+        marker_path = tmp_path / "may_start"
+        late.start(preamble=DELAYED_CHILD_PREAMBLE.format(path=str(marker_path)))
+        start_replicas(revoked, survivor)
+        late.list_members()  # It returns once this etcd member answers.
+        wait_until_removed(late, survivor, revoked)
+        survivor.write_value("key", b"1")
+
+        revoke_replicas(authority, [revoked], [survivor, late])
+        wait_until(lambda: len(survivor.list_members()) == 2, "the member is removed")
+        marker_path.touch()
+
+        asyncio.run(retry_commit(survivor))
+
+
 async def get_status(directory, address):
     gateway = EtcdGateway(get_client_url(address), create_peer_client_context(directory))
     async with close_on_exit(gateway):
@@ -207,6 +250,7 @@ def test_etcd_refuses_a_revoked_key_without_a_quorum(tmp_path):
     with create_replicas(tmp_path) as replicas:
         authority, (revoked, failed, survivor) = trust_authority(tmp_path, replicas), replicas
         start_replicas(*replicas)
+        assert_all_are_voters(replicas, {})
         kill_replicas(revoked, failed)
         assert not is_refused(revoked)
 
@@ -225,6 +269,7 @@ def test_etcd_refuses_an_unrecorded_certificate_of_a_revoked_key(tmp_path):
     with create_replicas(tmp_path) as replicas:
         authority, (revoked, *survivors) = trust_authority(tmp_path, replicas), replicas
         start_replicas(*replicas)
+        assert_all_are_voters(replicas, {})
         processes = list_etcd_processes(survivors)
         revoke_replicas(authority, [revoked], survivors)
         wait_for_revocation_restarts(processes)
