@@ -96,6 +96,12 @@ class JudgeRun:
             id="reaches_sites_but_no_peer",
         ),
         pytest.param(
+            throttle(a=0, b=20, c=20, d=20, e=20)
+            | {"total": {"a": 900}, "is_replication_stalled": {"a": True}},
+            "cannot store blobs",
+            id="reaches_sites_but_none_of_its_slow_peers",
+        ),
+        pytest.param(
             {"disk_seconds": {"a": 2.0}, "store_seconds": {"a": 2.0}, "total": {"a": 50}},
             "an fsync takes 2.0 s",
             id="slow_disk",
@@ -148,6 +154,11 @@ def test_only_the_faulty_node_is_slow(names, faults, expected_cause):
         pytest.param(
             {"is_replication_stalled": {"a": True}, "disk_seconds": {"b": 20.0, "c": 20.0}},
             id="replication_waits_for_the_disks_of_its_peers",
+        ),
+        pytest.param(
+            throttle(b=0, c=0)
+            | {"is_replication_stalled": {"a": True}, "total": {"a": 20, "b": 900, "c": 900}},
+            id="replication_waits_for_the_links_of_its_peers",
         ),
         pytest.param({"disk_seconds": {"a": 2.0}, "absent": "b"}, id="needed_for_the_majority"),
     ],

@@ -297,9 +297,12 @@ class PeerComparison:
                 for resource, task in tasks
                 if task.slowness > max(1, _MIN_PEER_RATIO * self._references[resource].value)
             ]
+            are_peers_slow = self._references["disk"].value > 1 or (
+                self._references["network"].value > 1 and "network" not in dict(outliers)
+            )
             for resource, task in outliers:
-                if resource == "replication" and self._references["disk"].value > 1:
-                    continue  # No other node could store a blob on these disks either.
+                if resource == "replication" and are_peers_slow:
+                    continue  # No other node could store a blob with these disks or links either.
                 # A busy node's checkpoint may be late, unless a probe shows why it will stay so.
                 if task.load_limit > 1 or (resource == "failure" and len(outliers) > 1):
                     causes.setdefault(name, task.description)
