@@ -117,15 +117,19 @@ def test_full_link_carries_only_the_mirrors_of_few_narrow_uploads(
     assert {item.slot for item in ranges} == expected_slots
 
 
-def test_full_link_carries_all_that_a_slow_site_could_not_repeat_by_the_expected_end():
+@pytest.mark.parametrize(("narrow_count", "is_whole"), [(0, False), (20, True), (120, False)])
+def test_full_link_carries_all_that_a_slow_site_could_not_repeat_by_the_expected_end(
+    narrow_count, is_whole
+):
     state = create_state()
-    state.run.upload_format.is_narrow = lambda slot: False
+    state.run.upload_format.is_narrow = lambda slot: slot < narrow_count
     receive_prefix(state, 0, SLOW_RATE, SIZE - 1)
     state.get_upload(0).mirrored_size = 0
 
     [mirror] = state.plan_mirrors(200, 400, is_congested=False, is_link_full=True)
 
-    assert (SIZE - mirror.stop) / SLOW_RATE <= 400 - 200
+    repeatable_size = (400 - 200 - SETTINGS.heartbeat_seconds) * SLOW_RATE
+    assert mirror.stop == (SIZE - 1 if is_whole else SIZE - repeatable_size)
 
 
 def test_backlog_lasts_until_a_commit_or_until_commits_are_overdue():
