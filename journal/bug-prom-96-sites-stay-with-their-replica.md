@@ -1,9 +1,10 @@
-# PROM-96: Sites stay with a slow replica, and a recovered one stays idle (open)
+# PROM-96: Sites stay with a slow replica, and a recovered one stays idle
 
 - **Found by:** An independent test at full size, run by a model.
 - **How it shows:** A round took 591 s, and a live site was cut off.
 - **Cause:** Sites are not spread by the replicas' capacity, unless one is slow enough to count as degraded.
-- **Test:** `test_slower_replica_has_its_share_of_the_sites`, an expected failure.
+- **Fix:** Nodes redirect transfers by measured capacity; see [placement-redirects.md](placement-redirects.md). The other clauses of PROM-96 stay open.
+- **Test:** `tests/deterministic/test_placement.py`.
 
 ## A slow site without a prefetch, beside a second job
 

@@ -350,5 +350,11 @@ class Transport(asyncio.Transport):
     def get_write_buffer_size(self):
         return self._unsent_size
 
+    def count_undelivered_bytes(self):
+        return self._unsent_size
+
+    def reset(self):
+        self.abort()
+
     def can_write_eof(self):
         return False

@@ -17,7 +17,6 @@ from tests.deterministic.federation import Layout
 from tests.deterministic.schedules import FOREVER_SECONDS
 from tests.deterministic.task_world import open_task_world
 from tests.deterministic.test_base_changes import call_client
-from tests.deterministic.test_promise_limits import mark_known_failure
 from tests.deterministic.world import open_world
 
 LAYOUT = Layout(site_count=5, sample_size=5, min_survivors=3)
@@ -119,17 +118,3 @@ def test_leader_that_no_majority_confirms_is_a_warning(monkeypatch, timeout_seco
     assert [problem.code for problem in unconfirmed.problems] == [ProblemCode.NO_QUORUM]
     assert unconfirmed.head_digest is not None
     assert confirmed.verdict is Verdict.HEALTHY
-
-
-@mark_known_failure("PROM-96: a site stays with a replica that is not slow enough for a verdict")
-def test_slower_replica_has_its_share_of_the_sites():
-    with open_world(0, Layout(site_count=12, round_seconds=60, back_to_back=False)) as world:
-        world.wait_for_version(1, 100)
-        name = max(get_report(world).nodes, key=lambda node: node.site_count).name
-        machine = next(node for node in world.nodes if node.name == name)
-        machine.set_link_rate(machine.nominal_bytes_per_second / 3)
-        world.wait_for_version(3, 200)
-        [node] = [node for node in get_report(world).nodes if node.name == name]
-
-    if node.site_count > 2:
-        pytest.fail(f"{name} has {node.site_count} of 12 sites, and a seventh of the capacity")

@@ -86,7 +86,7 @@ class JudgeRun:
             "sends to other nodes at 0.5 Mbps",
             id="slow_link_among_saturated_peers",
         ),
-        pytest.param(throttle(a=1) | {"total": {"a": 100}}, "at 1 Mbps", id="link_below_its_share"),
+        pytest.param(throttle(a=1) | {"total": {"a": 30}}, "at 1 Mbps", id="link_below_one_flow"),
         pytest.param({"send": {"a": 0}}, "sends to other nodes at 0 Mbps", id="large_packet_loss"),
         pytest.param({"receive": {"a": 10}}, "receives from other nodes at 10", id="inbound_only"),
         pytest.param(throttle(a=0) | {"total": {"a": 20}}, "at 0 Mbps", id="reaches_no_peer"),
@@ -124,6 +124,7 @@ def test_only_the_faulty_node_is_slow(names, faults, expected_cause):
     [
         pytest.param(throttle(a=100), id="slower_but_sufficient"),
         pytest.param(throttle(a=5) | {"total": {"a": 950}}, id="saturated_by_its_sites"),
+        pytest.param(throttle(a=1) | {"total": {"a": 100}}, id="link_below_its_share"),
         pytest.param({"disk_seconds": {"a": 3.0}, "total": {"a": 950}}, id="busy_disk"),
         pytest.param(
             {"disk_seconds": {"a": 3.0}, "disk_rate": {"a": 100e6}, "total": {"a": 950}},

@@ -26,7 +26,13 @@ from secagg.protocol.wire import DIGEST_BYTES, BytesLike, encode
 from secagg.storage.blobs import PIECE_BYTES, BlobReader
 from secagg.storage.store import StoreDamageError
 from secagg.transport.client import CHUNK_BYTES, ArchiveUnavailableError, read_limited
-from secagg.transport.errors import HTTP_STATUS_BY_CODE, ErrorBody, ErrorCode, RequestError
+from secagg.transport.errors import (
+    HTTP_STATUS_BY_CODE,
+    ErrorBody,
+    ErrorCode,
+    RedirectError,
+    RequestError,
+)
 from secagg.transport.listeners import create_listener
 from secagg.transport.tls_server import accept_forever
 from secagg.transport.traffic import server_traffic
@@ -54,6 +60,8 @@ _UNAVAILABLE_ERRORS = (
 async def _render_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
+    except RedirectError as error:
+        return create_error_response(ErrorBody(error.code, error.message, node=error.node_name))
     except RequestError as error:
         code, message = error.code, error.message
     except ArchiveUnavailableError as error:
@@ -161,6 +169,12 @@ def parse_digest(request: web.Request, name: str) -> bytes:
     if len(digest) != DIGEST_BYTES:
         raise RequestError(ErrorCode.BAD_REQUEST, f"{name} must be {DIGEST_BYTES} bytes in hex")
     return digest
+
+
+def parse_avoided_names(request: web.Request) -> frozenset[str] | None:
+    """Return the nodes to which a transfer must not be redirected; None forbids any redirect."""
+    text = request.query.get("avoid")
+    return None if text is None else frozenset(filter(None, text.split(",")))
 
 
 def parse_command_id(request: web.Request) -> bytes:

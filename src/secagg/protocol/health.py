@@ -197,9 +197,10 @@ def _measure_tasks(
     core_count = min(1.0, sum(report.cpu_load for report in sample.reports))
 
     def create_path_task(verb: str, rate: float) -> _Task:
+        """A link that carries one full transfer suffices, because placement limits its load."""
         return _Task(
             _divide(workload.flow_rate, rate),
-            _divide(busy_rate, sample.total_rate),
+            _divide(min(busy_rate, workload.flow_rate), sample.total_rate),
             f"it {verb} other nodes at {rate * 8e-6:.3g} Mbps, "
             f"expected at least {workload.flow_rate * 8e-6:.3g}",
         )

@@ -24,6 +24,7 @@ from secagg.transport.errors import (
     ConnectTimeoutError,
     ErrorBody,
     ErrorCode,
+    RedirectError,
     RequestError,
     RequestTimeoutError,
 )
@@ -349,6 +350,8 @@ async def _read_error(endpoint: Endpoint, response: aiohttp.ClientResponse) -> E
         return ServerError(f"{endpoint.name} is unavailable: {error.message}")
     if error.code is ErrorCode.ARCHIVE_UNAVAILABLE:
         return ArchiveUnavailableError(f"{endpoint.name}: {error.message}")
+    if error.code is ErrorCode.REDIRECT:
+        return RedirectError(error.node)
     return RequestError(error.code, error.message, error.signed_revocation)
 
 

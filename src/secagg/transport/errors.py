@@ -15,6 +15,7 @@ class ErrorCode(StrEnum):
     WRONG_OFFSET = "wrong_offset"
     TOO_LARGE = "too_large"
     BUSY = "busy"
+    REDIRECT = "redirect"
     NO_SPACE = "no_space"
     UNAVAILABLE = "unavailable"
     ARCHIVE_UNAVAILABLE = "archive_unavailable"
@@ -27,6 +28,7 @@ HTTP_STATUS_BY_CODE = {
     ErrorCode.UPLOAD_CLOSED: 410,
     ErrorCode.WRONG_OFFSET: 409,
     ErrorCode.TOO_LARGE: 413,
+    ErrorCode.REDIRECT: 421,
     ErrorCode.BUSY: 429,
     ErrorCode.UNAVAILABLE: 503,
     ErrorCode.ARCHIVE_UNAVAILABLE: 503,
@@ -42,6 +44,8 @@ class ErrorBody(msgspec.Struct, omit_defaults=True):
     code: ErrorCode
     message: str
     signed_revocation: bytes = b""
+    node: str = ""
+    """The target of a redirect."""
 
 
 class RequestTimeoutError(UnavailableError):
@@ -60,3 +64,11 @@ class RequestError(SecaggError):
         self.code, self.message = code, message
         self.signed_revocation = signed_revocation
         """The revocation that covers the client's certificate by its time of issue, if any."""
+
+
+class RedirectError(RequestError):
+    """The site should repeat the request of its transfer at another node."""
+
+    def __init__(self, node_name: str) -> None:
+        super().__init__(ErrorCode.REDIRECT, f"{node_name} would finish this transfer first")
+        self.node_name = node_name

@@ -10,10 +10,14 @@ silently. Each callback must therefore detect the error itself, or register a ne
 
 import asyncio
 import contextlib
+import fcntl
 import logging
 import os
 import resource
 import socket
+import struct
+import sys
+import termios
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass, field
@@ -291,6 +295,19 @@ class TlsTransport(asyncio.Transport):
 
     def get_write_buffer_size(self) -> int:
         return self._unsent_size
+
+    def count_undelivered_bytes(self) -> int:
+        """Return the bytes of the write buffer, and those that the peer has not acknowledged."""
+        if self._is_closed:
+            return 0
+        size = fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, bytes(4))
+        return self._unsent_size + int.from_bytes(size, sys.byteorder)
+
+    def reset(self) -> None:
+        """After `abort`, the kernel would still send its buffer, however long that takes."""
+        if not self._is_closed:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.abort()
 
     def can_write_eof(self) -> bool:
         return False

@@ -6,9 +6,10 @@ import itertools
 import logging
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
-from typing import NoReturn
+from typing import NoReturn, cast
 
 import aiohttp
+from aiohttp import web
 
 from secagg.concurrency import Notifier, get_aligned_delay, run_until_first_returns
 from secagg.coordinator.ingest import messages
@@ -20,7 +21,8 @@ from secagg.protocol.jobs import DEFAULT_JOB
 from secagg.protocol.settings import Settings
 from secagg.protocol.wire import decode, encode
 from secagg.transport.client import MAX_RESPONSE_BYTES, translate_network_errors
-from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.errors import ErrorCode, RedirectError, RequestError
+from secagg.transport.tls_server import TlsTransport
 
 logger = logging.getLogger(__name__)
 
@@ -33,18 +35,38 @@ def get_chunk_seconds(settings: Settings) -> float:
     return settings.heartbeat_seconds / 2
 
 
+def get_report_seconds(settings: Settings) -> float:
+    return max(SAMPLE_SECONDS, get_chunk_seconds(settings))
+
+
 @dataclass(eq=False)
 class Transfer:
     key: UploadId | int
+    first_offset: int
     offset: int
     reported_offset: int
+    request: web.Request | None = None
+    """The site's request, if a redirect may end it."""
+
+    def _count_delivered_bytes(self) -> int:
+        request = self.request
+        if isinstance(self.key, UploadId) or request is None or request.transport is None:
+            return self.offset - self.first_offset
+        undelivered_size = cast(TlsTransport, request.transport).count_undelivered_bytes()
+        return max(0, request.writer.output_size - undelivered_size)
+
+    def stop(self) -> None:
+        if self.request is not None and self.request.transport is not None:
+            cast(TlsTransport, self.request.transport).reset()
 
     def add_bytes(self, byte_count: int) -> None:
         self.offset += byte_count
 
     def create_report(self, *, has_ended: bool) -> messages.TransferProgress:
         byte_count, self.reported_offset = self.offset - self.reported_offset, self.offset
-        return messages.TransferProgress(self.key, self.offset, byte_count, has_ended)
+        return messages.TransferProgress(
+            self.key, self.offset, byte_count, has_ended, self._count_delivered_bytes()
+        )
 
 
 class IngestClient:
@@ -63,8 +85,15 @@ class IngestClient:
         """None without a link."""
         self._transfer_started = Notifier()
 
-    async def reserve_upload(self, upload: UploadId, rate: int, *, is_resumed: bool) -> Reservation:
-        call = messages.ReserveUpload(next(self._numbers), upload, rate, is_resumed)
+    async def reserve_upload(
+        self,
+        upload: UploadId,
+        rate: int,
+        *,
+        is_resumed: bool,
+        avoided_names: frozenset[str] | None = None,
+    ) -> Reservation:
+        call = messages.ReserveUpload(next(self._numbers), upload, rate, is_resumed, avoided_names)
         if (reservation := (await self._call_core(call)).reservation) is None:
             raise ProtocolError(f"the core's reply for slot={upload.slot} has no reservation")
         return reservation
@@ -83,6 +112,7 @@ class IngestClient:
         is_background: bool = False,
         model: messages.ModelDownload | None = None,
         job: str = DEFAULT_JOB,
+        request: web.Request | None = None,
     ) -> AsyncIterator[Transfer]:
         """Versions are served without a core too."""
         number = next(self._numbers)
@@ -90,12 +120,14 @@ class IngestClient:
             with contextlib.suppress(UnavailableError):
                 call = messages.ReserveDownload(number, size, rate, is_background, model, job)
                 await self._call_core(call)
-        with self.track_transfer(number, 0) as transfer:
+        with self.track_transfer(number, 0, request) as transfer:
             yield transfer
 
     @contextlib.contextmanager
-    def track_transfer(self, key: UploadId | int, offset: int) -> Iterator[Transfer]:
-        self._transfers[transfer := Transfer(key, offset, offset)] = None
+    def track_transfer(
+        self, key: UploadId | int, offset: int, request: web.Request | None = None
+    ) -> Iterator[Transfer]:
+        self._transfers[transfer := Transfer(key, offset, offset, offset, request)] = None
         self._transfer_started.notify()
         try:
             yield transfer
@@ -125,6 +157,8 @@ class IngestClient:
             del self._calls[call.number]
             if future.cancelled():
                 self._send_message(messages.CancelCall(call.number))
+        if reply.redirect_target is not None:
+            raise RedirectError(reply.redirect_target)
         if reply.error is None:
             return reply
         code, message = reply.error
@@ -161,15 +195,18 @@ class IngestClient:
 
         async def receive_replies() -> None:
             while (frame := await websocket.receive()).type is aiohttp.WSMsgType.BINARY:
-                reply = decode(frame.data, Reply)
-                if (entry := self._calls.get(reply.number)) is not None and not entry[1].done():
-                    entry[1].set_result(reply)
+                message = decode(frame.data, messages.CoreMessage)
+                if isinstance(message, messages.StopTransfer):
+                    for transfer in self._transfers:
+                        if transfer.key == message.transfer:
+                            transfer.stop()
+                elif (entry := self._calls.get(message.number)) and not entry[1].done():
+                    entry[1].set_result(message)
 
         async def report_progress() -> None:
             while True:
                 await self._transfer_started.wait_until(lambda: self._transfers)
-                settings = self._links.settings
-                interval_seconds = max(SAMPLE_SECONDS, get_chunk_seconds(settings))
+                interval_seconds = get_report_seconds(self._links.settings)
                 await asyncio.sleep(get_aligned_delay(interval_seconds) + _WRITE_SECONDS)
                 if reports := [item.create_report(has_ended=False) for item in self._transfers]:
                     self._send_progress(reports)

@@ -1,5 +1,6 @@
 """Messages between a worker and the core of its node, and between the cores of two nodes."""
 
+import math
 from typing import NamedTuple
 
 from secagg.protocol.jobs import DEFAULT_JOB
@@ -8,6 +9,7 @@ from secagg.transport.errors import ErrorCode
 
 INGEST_PATH = "/v1/ingest"
 MIRRORS_PATH = "/v1/mirrors"
+LOADS_PATH = "/v1/loads"
 
 
 class UploadId(Document, frozen=True, array_like=True):
@@ -25,6 +27,8 @@ class ReserveUpload(_Call, frozen=True):
     upload: UploadId
     rate: int
     is_resumed: bool
+    avoided_names: frozenset[str] | None = None
+    """The nodes to which it must not be redirected. None forbids any redirect."""
 
 
 class CompleteUpload(_Call, frozen=True):
@@ -44,6 +48,8 @@ class ModelDownload(Document, frozen=True, kw_only=True):
     training_seconds: float = 0.0
     """Of its latest call of the trainer; 0 if unknown."""
     upload_rate: int = 0
+    avoided_names: frozenset[str] | None = None
+    """As in `ReserveUpload`."""
 
 
 class ReserveDownload(_Call, frozen=True):
@@ -67,6 +73,8 @@ class TransferProgress(Document, frozen=True, array_like=True):
     byte_count: int
     """Since the previous report."""
     has_ended: bool
+    delivered_size: int = 0
+    """Since the start of the request, without the bytes that wait in this node's buffers."""
 
 
 class ProgressReport(Document, frozen=True, tag=True):
@@ -85,10 +93,41 @@ class Reservation(Document, frozen=True):
     may_use_mirror: bool
 
 
-class Reply(Document, frozen=True):
+class Reply(Document, frozen=True, tag=True):
     number: int
     reservation: Reservation | None = None
     error: tuple[ErrorCode, str] | None = None
+    redirect_target: str | None = None
+
+
+class StopTransfer(Document, frozen=True, tag=True):
+    """The worker resets the connection. The site then asks again, and is redirected."""
+
+    transfer: UploadId | int
+
+
+CoreMessage = Reply | StopTransfer
+
+
+class Load(Document, frozen=True, kw_only=True):
+    """Of one direction of a node. Rates are in bytes a second."""
+
+    capacity: float = math.inf
+    throughput: float = 0.0
+    service_ratio: float = 1.0
+    """The lowest recent part of the sites' stated rates that the running transfers got."""
+    demand: float = 0.0
+    """The sum of those stated rates."""
+    backlog_size: int = 0
+    """The bytes left of the running and the waiting transfers."""
+    commit_seconds: float = 0.0
+    """By how much a checkpoint was recently late."""
+
+
+class NodeLoad(Document, frozen=True):
+    name: str
+    download: Load
+    upload: Load
 
 
 class MirrorRange(NamedTuple):

@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncGenerator, Callable, Coroutine
+import math
+from collections.abc import AsyncGenerator, Callable, Collection, Coroutine
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,7 @@ from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import BytesLike, decode
 from secagg.storage.blobs import PIECE_BYTES
 from secagg.transport.client import iterate_batches
+from secagg.transport.errors import ErrorCode, RequestError
 
 logger = logging.getLogger(__name__)
 
@@ -84,10 +86,11 @@ class MirrorRecovery:
         may_overlap = not offset and 0 < site_rate * copy_seconds <= MAX_PENDING_BYTES
         prefix_size: asyncio.Future[int] = asyncio.get_running_loop().create_future()
 
-        def record_progress(copied_size: int, size: int) -> None:
+        def record_progress(copied_size: int, size: int) -> bool:
             is_partial = copied_size < size < run.upload_format.get_upload_size(slot)
             if may_overlap and is_partial and not prefix_size.done():
                 prefix_size.set_result(size)
+            return prefix_size.done()
 
         task = asyncio.create_task(recover_upload(on_progress=record_progress))
         futures: list[asyncio.Future[Any]] = [task, prefix_size]
@@ -115,47 +118,74 @@ class MirrorRecovery:
         offset: int,
         sent_size: int,
         site_rate: int,
+        slow_names: Collection[str] = (),
         *,
-        on_progress: Callable[[int, int], None] = lambda copied_size, size: None,
+        on_progress: Callable[[int, int], bool] = lambda copied_size, size: False,
     ) -> None:
         """Extend the local file of `offset` bytes, whose site has sent `sent_size` bytes.
 
         The upload waits for it. So a node is abandoned once its copy lags a stall timeout behind
-        what the site could have repeated at `site_rate`, in bytes a second.
+        what the site could have repeated at `site_rate`, in bytes a second. `on_progress` returns
+        whether the site already sends the bytes behind the copy.
+
+        The nodes in `slow_names` supply only what no other has, and may lag by one heartbeat
+        interval. If such a copy would outlast the site's request, RequestError(BUSY) is raised.
         """
         files, path = self._staging.get_run(run), f"{MIRRORS_PATH}/{run.state.digest.hex()}/{slot}"
         repeat_seconds = get_transfer_seconds((sent_size - offset, site_rate))
         sizes = await self._collect_sizes(run, path, repeat_seconds)
         stall_seconds, loop = get_stall_seconds(run), asyncio.get_running_loop()
-        for node, size in sorted(sizes.items(), key=lambda item: -item[1]):
-            if size <= offset:
-                return
-            batches = self._download_prefix(node, path, offset, size, stall_seconds)
-            first_offset, first_deadline = offset, loop.time() + stall_seconds
+        busy_at = loop.time() + run.attempt.settings.liveness_timeout_seconds
+        is_site_sending = False
+        for node, size in sorted(
+            sizes.items(), key=lambda item: (item[0].name in slow_names, -item[1])
+        ):
+            is_slow, is_busy = node.name in slow_names, False
+            if size <= offset or (is_slow and is_site_sending):
+                continue
+            lag_seconds, batch_size = stall_seconds, PIECE_BYTES
+            if is_slow:
+                lag_seconds = run.attempt.settings.heartbeat_seconds
+                batch_size = min(math.ceil(lag_seconds * site_rate) or PIECE_BYTES, PIECE_BYTES)
+                batches = self._stream_prefix(node, path, offset, batch_size, stall_seconds)
+            else:
+                batches = self._download_prefix(node, path, offset, size, stall_seconds)
+            first_offset, first_deadline = offset, loop.time() + lag_seconds
             with contextlib.suppress(SecaggError, TimeoutError):
                 async with contextlib.aclosing(batches):
-                    while offset < size:
-                        due_size = min(offset + PIECE_BYTES, size) - first_offset
+                    while offset < size and not (is_busy := is_slow and loop.time() > busy_at):
+                        due_size = min(offset + batch_size, size) - first_offset
                         deadline = first_deadline + get_transfer_seconds((due_size, site_rate))
                         async with asyncio.timeout_at(deadline):
                             if (batch := await anext(batches, None)) is None:
                                 break
                         await asyncio.to_thread(files.append_bytes, slot, offset, batch)
                         offset += len(batch)
-                        on_progress(offset, size)
+                        is_site_sending = not is_slow and on_progress(offset, size)
+            if is_busy:
+                raise RequestError(ErrorCode.BUSY, "the upload's prefix is being copied; try again")
+
+    async def _stream_prefix(
+        self, node: NodeAddress, path: str, offset: int, batch_size: int, stall_seconds: float
+    ) -> AsyncGenerator[BytesLike, None]:
+        """Use one connection. Many would starve the other traffic of a slow node."""
+        endpoint, headers = self._peers.get_worker_endpoint(node), {"Range": f"bytes={offset}-"}
+        async with self._client.open_response(
+            endpoint, "GET", path, headers=headers, timeout_seconds=stall_seconds
+        ) as response:
+            async for batch in iterate_batches(response.content, batch_size, stall_seconds):
+                yield batch
 
     async def _download_prefix(
         self, node: NodeAddress, path: str, offset: int, size: int, stall_seconds: float
     ) -> AsyncGenerator[BytesLike, None]:
-        client, endpoint = self._client, self._peers.get_worker_endpoint(node)
         if (stream_count := self._peers.distances.get_stream_count(node.name)) == 1:
-            headers = {"Range": f"bytes={offset}-"}
-            async with client.open_response(
-                endpoint, "GET", path, headers=headers, timeout_seconds=stall_seconds
-            ) as response:
-                async for batch in iterate_batches(response.content, PIECE_BYTES, stall_seconds):
+            batches = self._stream_prefix(node, path, offset, PIECE_BYTES, stall_seconds)
+            async with contextlib.aclosing(batches):
+                async for batch in batches:
                     yield batch
             return
+        client, endpoint = self._client, self._peers.get_worker_endpoint(node)
         # On the open connection, so that the site's start does not wait for new ones.
         first_size = min(_FIRST_BATCH_BYTES, size - offset)
         first_batch = await client.request(

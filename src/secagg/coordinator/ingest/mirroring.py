@@ -57,8 +57,15 @@ class Mirroring:
     """
 
     def __init__(
-        self, services: NodeServices, state: IngestState, is_congested: Callable[[], bool]
+        self,
+        services: NodeServices,
+        state: IngestState,
+        is_congested: Callable[[], bool],
+        is_node_slow: Callable[[str], bool] = lambda name: False,
     ) -> None:
+        self._is_node_slow = is_node_slow
+        self._slow_names: set[str] = set()
+        """They stay for the run, because each change of the target repeats all mirrors."""
         self._services, self._state, self._is_congested = services, state, is_congested
         self._files = services.staging.get_run(state.run)
         self._target: NodeAddress | None = None
@@ -121,7 +128,9 @@ class Mirroring:
         return self._state.run.upload_format.is_narrow(item.slot)
 
     def _select_target(self) -> NodeAddress | None:
-        return next(iter(self._services.peers.list_other_nodes()), None)
+        nodes = self._services.peers.list_other_nodes()
+        self._slow_names.update(node.name for node in nodes if self._is_node_slow(node.name))
+        return min(nodes, key=lambda node: node.name in self._slow_names, default=None)
 
     def _plan_ranges(self) -> list[MirrorRange]:
         state, follower = self._state, self._services.follower

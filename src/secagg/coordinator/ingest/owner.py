@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import NoReturn
 
 from aiohttp import WSMsgType, web
@@ -27,6 +27,8 @@ from secagg.coordinator.ingest.cpu_meter import CpuMeter, get_available_fraction
 from secagg.coordinator.ingest.download_pacer import DownloadPacer
 from secagg.coordinator.ingest.messages import Reply, UploadId
 from secagg.coordinator.ingest.mirroring import read_batch
+from secagg.coordinator.ingest.placement import PlacedTransfer
+from secagg.coordinator.ingest.redirector import Redirector
 from secagg.coordinator.ingest.run_ingest import RunIngest
 from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
 from secagg.coordinator.services import NodeServices, ProcessServices
@@ -35,7 +37,7 @@ from secagg.protocol.rounds.pacing import is_slow
 from secagg.protocol.rounds.scheduling import get_idle_seconds
 from secagg.protocol.rounds.view import RunView
 from secagg.protocol.wire import decode, encode
-from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.errors import ErrorCode, RedirectError, RequestError
 
 logger = logging.getLogger(__name__)
 
@@ -77,12 +79,16 @@ class IngestOwner:
         self._ingests: dict[bytes, RunIngest] = {}
         """By run digest. Each job has at most one."""
         self._ingest_changed = Notifier()
+        self._redirector = Redirector(services, self._stop_transfers)
+        self._websockets: dict[int, web.WebSocketResponse] = {}
+        """By link number."""
         self._links.attachment_callbacks.append(self._report_uploads)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get(messages.INGEST_PATH, self.handle_worker),
             web.post(messages.MIRRORS_PATH, self.receive_mirrors),
+            web.post(messages.LOADS_PATH, self._redirector.exchange_loads),
         ]
 
     async def run(self) -> NoReturn:
@@ -91,7 +97,14 @@ class IngestOwner:
             self._adjust_budgets(),
             self._pace_downloads(),
             self._report_corruption(),
+            self._redirector.run(),
         )
+
+    async def _stop_transfers(self, transfers: list[PlacedTransfer]) -> None:
+        for link_number, key in filter(None, (item.worker_transfer for item in transfers)):
+            if (websocket := self._websockets.get(link_number)) is not None:
+                with contextlib.suppress(ConnectionError):
+                    await websocket.send_bytes(encode(messages.StopTransfer(key)))
 
     async def _pace_downloads(self) -> NoReturn:
         while True:
@@ -160,7 +173,12 @@ class IngestOwner:
             ]
         )
         ingest = RunIngest(
-            services, run, self._upload_budget, self._corruptions, self._ingests.values()
+            services,
+            run,
+            self._upload_budget,
+            self._corruptions,
+            self._ingests.values(),
+            self._redirector,
         )
 
         async def wait_until_closed() -> None:
@@ -249,6 +267,7 @@ class IngestOwner:
             self._transfers_changed.notify()
 
         self._count_workers(1)
+        self._websockets[link_number] = websocket
         try:
             while (frame := await websocket.receive()).type is WSMsgType.BINARY:
                 message = decode(frame.data, messages.WorkerMessage)
@@ -262,6 +281,7 @@ class IngestOwner:
                     tasks[message.number] = asyncio.create_task(send_reply(message))
         finally:
             self._count_workers(-1)
+            del self._websockets[link_number]
             for task in tasks.values():
                 task.cancel()
         return websocket
@@ -273,13 +293,15 @@ class IngestOwner:
     async def _answer_call(self, link_number: int, call: messages.Call) -> Reply:
         try:
             if isinstance(call, messages.ReserveDownload):
-                await self._reserve_download((link_number, call.number), call)
+                await self._place_download(link_number, call)
                 return Reply(call.number)
             ingest = await self._wait_for_ingest(call.upload.run)
             if isinstance(call, messages.CompleteUpload):
                 await ingest.complete_upload(call.upload.slot)
                 return Reply(call.number)
             return Reply(call.number, await ingest.reserve_upload(call))
+        except RedirectError as error:
+            return Reply(call.number, redirect_target=error.node_name)
         except RequestError as error:
             return Reply(call.number, error=(error.code, error.message))
         except (UnavailableError, OSError) as error:
@@ -294,7 +316,32 @@ class IngestOwner:
         view = self._links.views.get(call.job)
         return view is None or call.model is None or call.model.site_index in view.next_sample
 
-    async def _reserve_download(self, key: Hashable, call: messages.ReserveDownload) -> None:
+    async def _place_download(self, link_number: int, call: messages.ReserveDownload) -> None:
+        """Raise RedirectError if another node would finish the download first."""
+        key, placement = (link_number, call.number), self._redirector.downloads
+        if (model := call.model) is None or model.avoided_names is None:
+            return await self._reserve_download(key, call)
+        settings = self._services.get_job(call.job).follower.get_loaded_state().current_settings
+        transfer = PlacedTransfer(
+            bytes_left=model.size,
+            rate=call.rate,
+            is_critical=is_slow(settings.upload_window_seconds, (call.size, call.rate)),
+            avoided_names=model.avoided_names,
+            worker_transfer=key,
+        )
+        admission = self._reserve_download(
+            key, call, lambda: placement.redirect_or_start(transfer, get_monotonic_time())
+        )
+        await self._redirector.wait_or_redirect(
+            placement, (call.job, model.site_index), transfer, admission
+        )
+
+    async def _reserve_download(
+        self,
+        key: Hashable,
+        call: messages.ReserveDownload,
+        redirect: Callable[[], bool] = lambda: False,
+    ) -> None:
         state = self._services.get_job(call.job).follower.get_loaded_state()
         settings, requested_at = state.current_settings, get_monotonic_time()
         model, seconds_left = call.model, settings.upload_window_seconds
@@ -318,6 +365,7 @@ class IngestOwner:
             is_background=call.is_background or is_refresh,
             is_prefetch=is_prefetch,
             deadline=self._links.clock.get_time() + seconds_left,
+            redirect=redirect,
         )
         timeout_seconds = requested_at + settings.liveness_timeout_seconds - get_monotonic_time()
         await self._download_queue.acquire_transfer_slot(request, timeout_seconds)
@@ -326,6 +374,7 @@ class IngestOwner:
         self, link_number: int, transfers: list[messages.TransferProgress]
     ) -> None:
         now, cluster_time = get_monotonic_time(), self._links.clock.get_time()
+        self._redirector.record_progress(link_number, transfers)
         for item in transfers:
             key: Hashable = (link_number, item.transfer)
             budget = self._download_budget

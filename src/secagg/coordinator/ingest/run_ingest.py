@@ -18,14 +18,18 @@ from secagg.coordinator.ingest.bandwidth import SAMPLE_SECONDS, BandwidthBudget
 from secagg.coordinator.ingest.corruption import CorruptionHistory
 from secagg.coordinator.ingest.messages import Reservation, ReserveUpload
 from secagg.coordinator.ingest.mirroring import Mirroring
+from secagg.coordinator.ingest.placement import PlacedTransfer
+from secagg.coordinator.ingest.redirector import Redirector
 from secagg.coordinator.ingest.state import IngestState, Stage, Upload
 from secagg.coordinator.ingest.transfer_queue import TransferQueue, TransferRequest
 from secagg.coordinator.ingest.upload_pacer import UploadPacer
 from secagg.coordinator.link_messages import SiteEvent
 from secagg.coordinator.services import NodeServices
 from secagg.errors import UnavailableError
+from secagg.protocol.rounds.pacing import is_slow
+from secagg.protocol.rounds.rates import MIN_MEASURED_BYTES
 from secagg.protocol.rounds.view import RunView
-from secagg.transport.errors import ErrorCode, RequestError
+from secagg.transport.errors import ErrorCode, RedirectError, RequestError
 
 ResultT = TypeVar("ResultT")
 
@@ -46,9 +50,10 @@ class RunIngest:
         budget: BandwidthBudget,
         corruptions: CorruptionHistory,
         open_ingests: Collection["RunIngest"] = (),
+        redirector: Redirector | None = None,
     ) -> None:
         """`open_ingests` are those of all jobs on this node. The collection changes with them."""
-        self._open_ingests = open_ingests
+        self._open_ingests, self._redirector = open_ingests, redirector
         self._corruptions = corruptions
         self._services, self._get_time = services, services.follower.clock.get_time
         self._files, self._settings = services.staging.get_run(run), run.attempt.settings
@@ -68,7 +73,10 @@ class RunIngest:
             budget, lambda: self.state.has_backlog(self._get_time()), self._pacer
         )
         self.mirroring = Mirroring(
-            services, self.state, lambda: self.queue.is_waiting_for_bandwidth
+            services,
+            self.state,
+            lambda: self.queue.is_waiting_for_bandwidth,
+            lambda name: redirector is not None and redirector.uploads.is_peer_slow(name),
         )
         self._closed_slots: list[int] = []
         self._has_closed_slots = asyncio.Event()
@@ -179,8 +187,14 @@ class RunIngest:
         While a blob is being copied, the probes judge the link, because they allow for its load.
         """
         services, excused_at = self._services, self._get_time()
+        leaderless_at = excused_at
         while True:
             await asyncio.sleep(SAMPLE_SECONDS)
+            if not services.follower.has_leader:
+                leaderless_at = self._get_time()
+            if self._redirector is not None:
+                delay_seconds = self.state.get_commit_delay(self._get_time(), leaderless_at)
+                self._redirector.uploads.record_commit_delay(delay_seconds, get_monotonic_time())
             if not services.follower.has_leader or services.blobs.progress.has_transfers:
                 excused_at = self._get_time()
             if self.state.is_commit_overdue(self._get_time(), excused_at):
@@ -202,6 +216,36 @@ class RunIngest:
         return not self._is_closed and self.state.is_open(slot)
 
     async def reserve_upload(self, call: ReserveUpload) -> Reservation:
+        """Raise RedirectError if another node would finish the upload first."""
+        redirector, upload = self._redirector, self.state.get_upload(call.upload.slot)
+        is_whole = upload.stage in (Stage.COMPLETE, Stage.ADDED)
+        if redirector is None or is_whole or upload.size < MIN_MEASURED_BYTES:
+            return await self._admit_upload(call, lambda: False)
+        if call.avoided_names is None:
+            reservation = await self._admit_upload(call, lambda: False)
+            if (transfer := redirector.uploads.transfers.get(call.upload)) is not None:
+                transfer.bytes_left = upload.size - reservation.offset
+            return reservation
+        transfer = PlacedTransfer(
+            bytes_left=upload.size - upload.staged_size,
+            rate=call.rate,
+            is_critical=self.state.run.upload_format.is_narrow(upload.slot)
+            or is_slow(self._settings.upload_window_seconds, (upload.size, call.rate)),
+            avoided_names=call.avoided_names,
+            get_repeated_size=lambda: max(0, upload.staged_size - (upload.mirrored_size or 0)),
+        )
+        admission = self._admit_upload(
+            call, lambda: redirector.uploads.redirect_or_start(transfer, get_monotonic_time())
+        )
+        try:
+            return await redirector.wait_or_redirect(
+                redirector.uploads, call.upload, transfer, admission
+            )
+        except RedirectError:
+            self.state.cancel_reservation(upload.slot, self._get_time())
+            raise
+
+    async def _admit_upload(self, call: ReserveUpload, redirect: Callable[[], bool]) -> Reservation:
         state, slot = self.state, call.upload.slot
         upload = state.get_upload(slot)
         if upload.stage is Stage.IDLE and self._is_open(slot):
@@ -217,6 +261,7 @@ class RunIngest:
                 seconds_left=state.run.attempt.upload_deadline - self._get_time(),
                 is_resumed=call.is_resumed,
                 phase_started_at=self._started_at,
+                redirect=redirect,
                 reserve_disk=lambda: state.reserve_upload(slot, call.rate, self._get_time()),
             )
             self._update_pacer()

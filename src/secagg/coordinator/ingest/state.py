@@ -303,6 +303,10 @@ class IngestState:
             if size >= upload.size:
                 self._set_stage(upload, Stage.COMPLETE, now)
 
+    def cancel_reservation(self, slot: int, now: float) -> None:
+        if (upload := self.get_upload(slot)).stage in _INCOMING_STAGES:
+            self._set_stage(upload, Stage.IDLE, now)
+
     def expire_reservations(self, now: float) -> None:
         for upload in list(self.iterate_uploads(*_INCOMING_STAGES)):
             if now - upload.updated_at > get_stall_seconds(self.run):
@@ -352,6 +356,11 @@ class IngestState:
             return False
         due_at = max(times[0] + self._checkpoint_seconds, self._committed_at, leaderless_at)
         return now > due_at + get_stall_seconds(self.run)
+
+    def get_commit_delay(self, now: float, leaderless_at: float) -> float:
+        """Return how long the checkpoint of the oldest whole upload has been due."""
+        times = self._list_uncommitted_times()
+        return now - max(times[0] + self._checkpoint_seconds, leaderless_at) if times else 0.0
 
     def begin_checkpoint(self, *, is_replaceable: bool = False) -> None:
         self.sequence_number += 1

@@ -47,6 +47,8 @@ class TransferRequest:
     """The monotonic time at which all sites were asked for this transfer at once."""
     reserve_disk: Callable[[], bool] = lambda: True
     """Returns False, and reserves nothing, if the transfer does not fit yet."""
+    redirect: Callable[[], bool] = lambda: False
+    """Called at the transfer's turn. Returns True if it has sent the transfer to another node."""
     has_started: asyncio.Event = field(default_factory=asyncio.Event)
 
     @property
@@ -135,7 +137,11 @@ class TransferQueue:
                 self._has_backlog() or not self._budget.request_capacity(budget_fraction)
             ):
                 return
-            if request.reserve_disk():
+            if request.redirect():
+                del self._requests[index]
+                waiting_size -= request.size
+                request.has_started.set()
+            elif request.reserve_disk():
                 del self._requests[index]
                 if self._pacer is not None:
                     self._pacer.record_start(request.size, request.rate, waiting_size)

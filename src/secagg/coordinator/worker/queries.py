@@ -11,6 +11,7 @@ from secagg.coordinator.archive.held_versions import is_version_held
 from secagg.coordinator.catalog import MAX_PAGE_SIZE
 from secagg.coordinator.http import (
     create_response,
+    parse_avoided_names,
     parse_command_id,
     parse_digest,
     parse_integer,
@@ -243,7 +244,7 @@ class QueryHandlers:
         rate, model = parse_integer(request, "rate"), self._parse_download(request, reader.size)
         # The size of the model also stands for the upload that follows a small delta.
         async with self._ingest.reserve_download(
-            manifest.model.size, rate, model=model, job=self._services.job
+            manifest.model.size, rate, model=model, job=self._services.job, request=request
         ) as item:
             return await send_blob(request, reader, item.add_bytes)
 
@@ -261,6 +262,7 @@ class QueryHandlers:
             is_resumed=start > 0,
             training_seconds=parse_integer(request, "training_ms", default=0) / 1000,
             upload_rate=parse_integer(request, "upload_rate", default=0),
+            avoided_names=parse_avoided_names(request),
         )
 
     async def send_evidence_page(self, request: web.Request) -> web.Response:

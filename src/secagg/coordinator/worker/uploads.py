@@ -10,6 +10,7 @@ from secagg.concurrency import get_monotonic_time
 from secagg.coordinator.http import (
     create_response,
     get_content_length,
+    parse_avoided_names,
     parse_digest,
     parse_integer,
     read_body,
@@ -79,10 +80,19 @@ class UploadHandlers:
         run, upload = await self._authorize(request)
         sent_size = parse_integer(request, "sent", default=0)
         rate = parse_integer(request, "rate", default=0)
-        reservation = await self._ingest.reserve_upload(upload, rate, is_resumed=sent_size > 0)
+        avoided_names = parse_avoided_names(request)
+        reservation = await self._ingest.reserve_upload(
+            upload, rate, is_resumed=sent_size > 0, avoided_names=avoided_names
+        )
         if sent_size > reservation.offset and reservation.may_use_mirror:
             recover_upload = functools.partial(
-                self._recovery.recover_upload, run, upload.slot, reservation.offset, sent_size, rate
+                self._recovery.recover_upload,
+                run,
+                upload.slot,
+                reservation.offset,
+                sent_size,
+                rate,
+                avoided_names or (),
             )
             if offset := await self._recovery.start_recovery(
                 recover_upload, run, upload.slot, reservation.offset, rate
@@ -100,7 +110,7 @@ class UploadHandlers:
             raise RequestError(ErrorCode.BAD_REQUEST, f"offset plus Content-Length must be {size}")
         files, seconds = self._staging.get_run(run), run.attempt.settings.liveness_timeout_seconds
         async with open_gap_appender(files, upload.slot, offset, seconds) as append_bytes:
-            with self._ingest.track_transfer(upload, offset) as transfer:
+            with self._ingest.track_transfer(upload, offset, request) as transfer:
                 await self._write_body(request, run, upload, transfer, append_bytes)
         await self._ingest.complete_upload(upload)
         return web.Response()

@@ -208,9 +208,11 @@ class Downloader:
     async def _call_until_served(
         self, operation: Callable[[Endpoint], Coroutine[Any, Any, ResultT]]
     ) -> ResultT:
+        route = self._link.download.route
+        route.reset()
         while True:
             try:
-                return await self._connection.call(operation)
+                return await route.call(operation)
             except RequestError as error:
                 if error.code is not ErrorCode.BUSY:
                     raise
@@ -292,13 +294,14 @@ class Downloader:
                 endpoint, size - offset, self._store_body(step.blob, response.content)
             )
 
-    def _describe_download(self) -> dict[str, int]:
-        """From these values the node decides when the download starts."""
+    def _describe_download(self) -> dict[str, int | str]:
+        """From these values the node decides when and where the download starts."""
         link = self._link
-        params = {
+        params: dict[str, int | str] = {
             "rate": link.download.rate,
             "upload_rate": link.upload.rate,
             "left": self.bytes_left,
+            **link.download.route.get_parameters(),
         }
         if self._is_model_needed():
             params["training_ms"] = self._get_training_milliseconds()

@@ -1,4 +1,4 @@
-"""A site's control connection and its heartbeats. All jobs and their transfers use one node.
+"""A site's control connection and its heartbeats. All jobs share one session.
 
 A session is replaced, not closed, when its node is silent, has no leader or lets requests time out.
 If every node is merely busy, the old session answers first, and nothing is repeated; see
@@ -169,6 +169,9 @@ class Connection:
     def move_to_next_node(self) -> None:
         self._nodes.record_failure(self._endpoint.name, get_monotonic_time())
         self._move_to(self._nodes.list_by_suspicion()[0])
+
+    def find_announced_node(self, name: str) -> Endpoint | None:
+        return self._nodes.find_announced_node(name)
 
     def _move_to(self, endpoint: Endpoint) -> None:
         self._endpoint, self._move_count = endpoint, self._move_count + 1
@@ -456,6 +459,7 @@ class Connection:
 
     def _apply_endpoints(self, message: Endpoints) -> None:
         self._nodes.set_announced_nodes(self._select_endpoints(message), get_monotonic_time())
+        self.changed.notify()
         if message.is_sender_degraded:
             raise UnavailableError(f"{self._endpoint.name} is degraded")
 

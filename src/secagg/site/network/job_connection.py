@@ -64,6 +64,8 @@ class _SharedConnection(Protocol):
 
     def move_to_next_node(self) -> None: ...
 
+    def find_announced_node(self, name: str) -> Endpoint | None: ...
+
 
 class JobConnection:
     """Lets one job use the site's shared `Connection` as if it were its own.
@@ -123,6 +125,9 @@ class JobConnection:
     def move_to_next_node(self) -> None:
         if self._request_move():
             self._connection.move_to_next_node()
+
+    def find_announced_node(self, name: str) -> Endpoint | None:
+        return self._connection.find_announced_node(name)
 
     async def send(self, message: SiteMessage) -> None:
         """A message that cannot be sent is dropped: the next connection repeats the request."""

@@ -58,6 +58,7 @@ from secagg.site.network.probes import (
     send_download_probe,
     send_upload_probe,
 )
+from secagg.site.network.transfer_route import TransferRoute
 from secagg.site.observer import SiteObserver
 from secagg.site.window_clock import WindowClock
 from secagg.transport.client import CHUNK_BYTES
@@ -136,6 +137,8 @@ class LinkState:
         self.download = DirectionState(rate_cap)
         self.upload = DirectionState(rate_cap)
         self.clock = clock or WindowClock()
+        self.unreachable_until: dict[str, float] = {}
+        """By name, for the nodes to which the site could not follow a redirect."""
         self.links: list[Link] = []
         """One for each job."""
 
@@ -157,7 +160,9 @@ class Direction:
         is_needed_by_other_job: Callable[[], bool] = lambda: False,
         *,
         is_buffered: bool,
+        unreachable_until: dict[str, float],
     ) -> None:
+        self.route = TransferRoute(connection, unreachable_until)
         self.estimator = state.estimator
         self._state = state
         self._transfer = QueuedTransfer(
@@ -371,7 +376,7 @@ class Direction:
         status, rate = self._connection.status, (1 + self.estimator.byte_count) / elapsed_seconds
         # The node may be the cause, but leaving it can lose the bytes that it has staged.
         if has_rate and status and is_slow(_get_window_seconds(status), (size, rate)):
-            self._connection.move_to_next_node()
+            self.route.leave_node()
         raise UnavailableError(f"the transfer is incomplete after {elapsed_seconds:.1f} s")
 
     async def probe_when_stale(self, get_size: Callable[[Status], int]) -> NoReturn:
@@ -471,6 +476,7 @@ class Link:
             state.download,
             self._get_deadline,
             is_buffered=False,
+            unreachable_until=state.unreachable_until,
         )
         self.upload = Direction(
             connection,
@@ -480,6 +486,7 @@ class Link:
             self.get_competing_upload_size,
             self._has_other_pending_upload,
             is_buffered=True,
+            unreachable_until=state.unreachable_until,
         )
 
     def set_deadline(self, run: bytes, seconds_left: float) -> None:

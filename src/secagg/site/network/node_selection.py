@@ -46,6 +46,10 @@ class NodeSelector:
             for endpoint in self.endpoints[len(self._announced_names) :]:
                 self._suspected_at[endpoint.name] = now
 
+    def find_announced_node(self, name: str) -> Endpoint | None:
+        announced = self.endpoints[: len(self._announced_names)]
+        return next((item for item in announced if item.name == name), None)
+
     def record_failure(self, name: str, now: float) -> None:
         self._suspected_at[name] = now
 

@@ -1,4 +1,4 @@
-"""Keeps a masked upload on the site's node until a checkpoint commits it."""
+"""Keeps a masked upload on a node until a checkpoint commits it."""
 
 import asyncio
 import contextlib
@@ -84,20 +84,22 @@ class UploadTransfer:
 
     async def send_until_cancelled(self) -> NoReturn:
         """The caller cancels this once the upload is committed or no longer accepted."""
-        rejection_count = 0
+        rejection_count, route = 0, self._uplink.route
+        route.reset()
         await self._uplink.end_probes(self._upload.size)
         while True:
             try:
-                await self._connection.call(self._keep_upload)
+                await route.call(self._keep_upload)
             except RequestError as error:
                 rejection_count += error.code is ErrorCode.BAD_REQUEST
                 if rejection_count > _MAX_REJECTION_COUNT:
                     raise
                 # Another job's upload would restart on the next node, and its commit frees space.
                 if error.code is ErrorCode.BAD_REQUEST or (
-                    error.code is ErrorCode.NO_SPACE and not self._uplink.has_admitted_upload
+                    error.code is ErrorCode.NO_SPACE
+                    and (route.is_redirected or not self._uplink.has_admitted_upload)
                 ):
-                    self._connection.move_to_next_node()
+                    route.leave_node()
                 delay_seconds = min(self._connection.heartbeat_seconds, 0.5)
                 await asyncio.sleep(delay_seconds * random.uniform(0.2, 1.0))
 
@@ -117,7 +119,7 @@ class UploadTransfer:
     async def _get_progress(self, endpoint: Endpoint) -> UploadProgress | None:
         """Return None if the node refuses an upload that may be committed already."""
         rate = self._uplink.get_effective_rate(self._upload.size)
-        params = {"sent": self._sent_size, "rate": rate}
+        params = {"sent": self._sent_size, "rate": rate, **self._uplink.route.get_parameters()}
         try:
             body = await self._connection.client.request(
                 endpoint, "POST", self._path, params=params
