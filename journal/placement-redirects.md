@@ -1,5 +1,7 @@
 # Placement: a node redirects a transfer to the peer that would finish it first
 
+This design was rejected, and exists only in commit 7ace2a5f, with the tests that this file names. [A bad day](bad-day.md) has the comparison.
+
 ## The problem
 
 A hash chose each site's node. A replica at 250 Mbps kept its third of the sites, and the round took 591 s and cut off a live site, against 377 s for the links of 2 Mbps

@@ -1,5 +1,7 @@
 # Placement by weights that the leader publishes
 
+[A bad day](bad-day.md) compares this design with redirects, and has the results on separate machines.
+
 ## The problem
 
 A site's node was a hash, and the only remedy for a slow node was a verdict. A follower at 250 Mbps moves enough bytes to be excused from one, but needs 480 s for
