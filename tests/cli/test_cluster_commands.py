@@ -74,6 +74,16 @@ def test_operator_changes_settings_and_roster_while_training(start_command):
     assert (report["certificate_count"], report["model_count"]) == (4, 5)
 
 
+def wait_for_healthy_replicas():
+    """Step 4 of docs/operating/replace-replica.md. A replica shows the head before it votes."""
+    return wait_for_status(
+        lambda report: (
+            not report["warnings"]
+            and all(node["state"] in ("leader", "following") for node in report["nodes"])
+        )
+    )
+
+
 def test_enrollment_by_request_and_replacement_of_a_replica(start_command):
     Path("roster.csv").write_text("Site ID;Organization\ns1;A\ns2;B\ns3;C\n")
     run_command(*INIT, "--roster", "roster.csv", "--enroll")
@@ -110,12 +120,14 @@ def test_enrollment_by_request_and_replacement_of_a_replica(start_command):
     start_sites(start_command, ["s1", "s2", "s3"])
     wait_for_version(1)
 
+    wait_for_healthy_replicas()
     nodes[0].terminate()
     assert nodes[0].wait(60) == 0
     shutil.rmtree("replica-1")
     run_command("coordinator", "replace", "federation", "replica-1", "--enroll")
     enroll_node("replica-1")
     wait_for_status(lambda report: report["nodes"][0]["head_version"] == 1)
+    wait_for_healthy_replicas()
     nodes[1].kill()
     publish_next_version(2)
     wait_for_status(lambda report: report["nodes"][0]["head_version"] == 2)
