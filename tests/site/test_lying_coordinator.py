@@ -92,6 +92,18 @@ def test_later_roster_of_another_job_excludes_only_its_revoked_keys(scenario, is
         scenario.run_script(scenario.close_keys)
 
 
+@pytest.mark.parametrize("job_directory", [".", "jobs/other"])
+def test_lost_roster_with_a_higher_serial_undoes_no_revocation(scenario, job_directory):
+    membership = scenario.membership
+    *sites, last_site = membership.roster.sites
+    roster = replace(membership.roster, sites=(*sites, replace(last_site, is_revoked=True)))
+    (path := scenario.data_directory / job_directory).mkdir(parents=True, exist_ok=True)
+    (path / "roster.bin").write_bytes(sign_document(membership.signing_key, roster))
+    request = scenario.create_keys_request(roster={"serial": 5})
+
+    scenario.run_script(lambda: scenario.assert_refused(request, "has revoked"))
+
+
 @pytest.mark.parametrize(
     ("forgery", "expected_log"),
     [

@@ -27,6 +27,7 @@ from secagg.site.models.verification import VerificationCache
 from secagg.site.network.job_connection import JobConnection
 from secagg.site.observer import SiteObserver
 from secagg.site.rounds.guard import Guard
+from secagg.site.rounds.revoked_keys import reject_undone_revocation
 from secagg.storage.files import write_durably
 from secagg.transport.errors import RequestError
 
@@ -126,7 +127,9 @@ class VersionTracker:
                 roster = self.parse_roster(data)
                 if not is_cached and roster.serial >= self._guard.state.roster_serial:
                     await self._replace_stored_roster(stored_data, data, roster)
-                self._rosters = {**dict(list(self._rosters.items())[-1:]), digest: roster}
+                # Another roster with this serial must be compared with the stored one again.
+                others = [item for item in self._rosters.items() if item[1].serial != roster.serial]
+                self._rosters = {**dict(others[-1:]), digest: roster}
             return self._rosters[digest]
 
     async def prefetch_first_roster(self) -> None:
@@ -154,6 +157,7 @@ class VersionTracker:
         with contextlib.suppress(ProtocolError):
             previous = self.parse_roster(stored_data)
         if previous is not None:
+            reject_undone_revocation(previous, roster)
             if previous.serial > roster.serial:
                 return
             await self._guard.translate_sums(previous, roster)
