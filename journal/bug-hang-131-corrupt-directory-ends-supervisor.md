@@ -13,7 +13,7 @@ Each start of etcd renames a corrupt directory of its own. A corrupt `data/` can
 **Cost.** The renamed directory keeps its space, about 128 MB of etcd's log, until the file system is repaired.
 
 **Open.** A single replica does not serve if the block of `data/ledger` that names `copies` is corrupt. No data is lost, and `e2fsck` repairs the directory.
-No fix was built: both copies are reached through that block, so the second would have to move out of `ledger/`. That changes the layout that backups, the migration
+Both copies are reached through that block, so the second would have to move out of `ledger/`. That changes the layout that backups, the migration
 and operators move as one directory.
 
 **Tests.** `test_cold_start_replaces_a_corrupt_directory_of_etcd`, `test_start_tolerates_a_corrupt_data_directory`, and the expected failure
@@ -22,3 +22,17 @@ and operators move as one directory.
 **A second look.** Hard links to every entry in a sibling directory would survive that block without changing what operators move. They were not built. They need one more fsync in each commit, or else the replica could restart
 from an incomplete set and lose a version silently, which is worse than the wait. And a single replica would still stop at a corrupt block of `data` or `data/blobs`, whose files have one name each.
 Its log now names the remedies, and [`restore` works](bug-hang-144-recovery-beside-corrupt-directory.md) on such a disk.
+
+## A built attempt: the second copy beside `ledger`
+
+`open_node_ledger` wrote the second copy to `data/ledger-copies`, and still read the earlier locations. That needs no further fsync. The expected failure passed, and so did `tests/storage/test_ledger_directory.py`.
+A single replica's ledger of four entries then showed the price:
+
+| Step | Result |
+| --- | --- |
+| Move `ledger` away | The replica still lists all four entries, and finds no damage. Moving a ledger away no longer retires its history. |
+| Put an older `ledger` of one entry in its place | The replica lists the four entries under the older `released`, and finds no damage. It would continue from the union of both. |
+| Open the moved directory | All four entries lack their second copy. |
+
+The migration, `restore` and operators replace `ledger` with one rename, and no rename replaces two directories. 0.4.0 would not update the sibling after a downgrade either.
+The attempt turns a wait without a loss into a history that nobody selected, so it was discarded.
