@@ -4,7 +4,9 @@ import errno
 import os
 import shutil
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -177,3 +179,37 @@ def test_later_mark_does_not_replace_the_stored_evidence_against_peers(node):
 
     assert "peer" in dict(summary.acknowledgements.entry_ids)
     assert summary.later_mark.recovery_ids == (b"a", b"b")
+
+
+def test_summaries_that_waited_for_one_read_share_the_next(node, monkeypatch):
+    """HANG-150. The running read may have missed their entry, so they cannot share that one."""
+    disk, entry = ReplicaDisk(node), Entry(generation=1, offset=1, state=b"state")
+    lock, arrivals, resumed = threading.Lock(), threading.Semaphore(0), threading.Event()
+    has_started, read_headers, read_calls = threading.Event(), disk._update_headers, []
+
+    class ObservedLock:
+        def __enter__(self):
+            arrivals.release()
+            lock.acquire()
+
+        def __exit__(self, *error):
+            lock.release()
+
+    def read_and_wait(known_headers):
+        read_calls.append(read_headers(known_headers))
+        has_started.set()
+        assert resumed.wait(60)
+
+    monkeypatch.setattr(disk, "_lock", ObservedLock())
+    monkeypatch.setattr(disk, "_update_headers", read_and_wait)
+    with ThreadPoolExecutor(4) as executor:
+        first = executor.submit(disk.create_summary)
+        assert has_started.wait(60)
+        disk.ledger.write_entries([entry])
+        waiting = [executor.submit(disk.create_summary) for _ in range(3)]
+        assert all(arrivals.acquire(timeout=60) for _ in range(4))
+        resumed.set()
+
+    assert entry.header not in first.result().headers
+    assert all(entry.header in future.result().headers for future in waiting)
+    assert (len(read_calls), disk.entry_count) == (2, len(disk.ledger.list_ids()))

@@ -13,7 +13,7 @@ from secagg.cluster.reports import ReportExchange
 def count_intervals(monkeypatch, peer_changes, *, has_leader=True, degradations=None, request=None):
     """`peer_changes` are fields of the report of replica c, or None if it is unreachable."""
     config = SimpleNamespace(name="a", replicas=[SimpleNamespace(name=name) for name in "abc"])
-    disk = SimpleNamespace(rejected_ids=frozenset(), evidence=Mock())
+    disk = SimpleNamespace(rejected_ids=frozenset(), evidence=Mock(), entry_count=0)
     exchange = ReportExchange(config, disk, None, lambda: degradations or {})
     exchange.start, exchange.has_leader = "current", has_leader
     fields = {"start": "current", "has_leader": True}

@@ -218,7 +218,7 @@ class Participant:
 
     async def _catch_up(self, start: EntryHeader, names: Sequence[str]) -> None:
         """Copy every released entry, so that a replica that serves has an intact ledger."""
-        summaries = await self._peers.fetch_summaries(names)
+        summaries = await self._peers.fetch_summaries(names, self._exchange.summary_timeout_seconds)
         if len(summaries) < min(len(names), self._exchange.majority_size):
             raise UnavailableError("the running majority has not read its ledgers yet")
         head = select_head(

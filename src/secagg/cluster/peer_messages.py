@@ -41,6 +41,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """The highest entry that its core has stored. Peers record it, to notice a rollback later."""
     degradations: Degradations = {}
     """Why each node counts as lost, according to this replica's children."""
+    entry_count: int = 0
+    """The length of its ledger, with which the duration of a summary or an offer grows."""
 
 
 class PeerReportsRequest(Request, frozen=True):

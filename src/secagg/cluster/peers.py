@@ -14,6 +14,7 @@ from secagg.cluster.peer_messages import (
     AnyRequest,
     EntriesRequest,
     RelayRequest,
+    Report,
     Request,
     SummaryRequest,
 )
@@ -33,6 +34,8 @@ CONNECTION_TIMEOUT_SECONDS = 5.0
 """A late request continues for this long, so that the next one finds its connection open."""
 DISK_TIMEOUT_SECONDS = 120.0
 """For a request that reads or copies a whole ledger."""
+_ENTRY_TIMEOUT_SECONDS = 200e-6
+"""Twice the time to verify an entry, and ten times its share of a summary without that."""
 _PAGE_TIMEOUT_SECONDS = 30.0
 _MAX_REQUEST_BYTES = 4 * 2**20
 _PATH = "/v2/supervisor"
@@ -42,6 +45,12 @@ ReplyT = TypeVar("ReplyT")
 
 class RefusalError(UnavailableError):
     """A supervisor has answered that it cannot serve a request."""
+
+
+def extend_timeout(timeout_seconds: float, reports: Mapping[str, Report]) -> float:
+    """Add the time to read the longest ledger of `reports`."""
+    entry_count = max((report.entry_count for report in reports.values()), default=0)
+    return timeout_seconds + entry_count * _ENTRY_TIMEOUT_SECONDS
 
 
 @contextlib.asynccontextmanager

@@ -23,7 +23,12 @@ from secagg.cluster.peer_messages import (
     Report,
     ReportRequest,
 )
-from secagg.cluster.peers import DISK_TIMEOUT_SECONDS, REPORT_TIMEOUT_SECONDS, PeerClient
+from secagg.cluster.peers import (
+    DISK_TIMEOUT_SECONDS,
+    REPORT_TIMEOUT_SECONDS,
+    PeerClient,
+    extend_timeout,
+)
 from secagg.cluster.rebuild_rules import LOSS_REMEDY, RANDOM_ID_BYTES, RebuildPlan
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.cluster.reports import ReportExchange
@@ -127,9 +132,10 @@ class RebuildCoordinator:
     async def _send_request(
         self, peers: PeerClient, name: str, request: AnyRequest, reply_type: type[ReplyT]
     ) -> ReplyT:
+        timeout_seconds = extend_timeout(DISK_TIMEOUT_SECONDS, self._exchange.reports)
         if name != self._config.name:
-            return await peers.send_request(name, request, reply_type, DISK_TIMEOUT_SECONDS)
-        async with asyncio.timeout(DISK_TIMEOUT_SECONDS):
+            return await peers.send_request(name, request, reply_type, timeout_seconds)
+        async with asyncio.timeout(timeout_seconds):
             return cast(ReplyT, await self._handle_request(request))
 
     async def _run_steps(

@@ -58,6 +58,11 @@ class ReplicaDisk:
         self.evidence = DiskEvidence(directory)
         self.rejected_ids: frozenset[bytes] = frozenset()
         """The durable ones, as of the last summary or write."""
+        self.entry_count = 0
+        """As of the start of the last summary."""
+        self._summary: LedgerSummary | None = None
+        self._read_count = 0
+        """Of the summaries that have started."""
         self._rejections_path = directory.data_directory / "rejected-recoveries"
         self._headers: dict[EntryId, EntryHeader] = {}
         """The entries that were intact when they were last read."""
@@ -65,31 +70,42 @@ class ReplicaDisk:
         self._lock = threading.Lock()
 
     def create_summary(self, *, rereads_entries: bool = False) -> LedgerSummary:
-        """Without `rereads_entries`, only new files are verified, so the result is a forecast."""
+        """Without `rereads_entries`, only new files are verified, so the result is a forecast.
+
+        The calls that waited for one read share the next, so abandoned requests do not add up.
+        """
+        read_count = self._read_count
         with self._lock:
-            confirmations = self.evidence.get_confirmations()  # A core may store more meanwhile.
-            try:
-                self._update_headers({} if rereads_entries else self._headers)
-                summary = summarize_ledger(self.ledger, self._headers.values())
-                known_ids = filter(
-                    None, [*self.ledger.list_ids()[-1:], self.ledger.read_released()]
-                )
-                summary = self.evidence.add_findings(summary, confirmations)
-                highest_id = max(known_ids, default=None)
-                summary = replace(summary, highest_id=highest_id, disk_nonce=self._nonce)
-                self.rejected_ids = self._read_rejections()
-            except OSError as error:
-                if error.errno not in MEDIUM_ERRORS:  # Any other error says nothing about the data.
-                    raise
-                warn_once(logger, f"{self.ledger.path} counts as lost: {error.strerror}")
-                return LedgerSummary(can_store=False, is_readable=False)
+            if rereads_entries or self._summary is None or self._read_count == read_count:
+                self._summary = None
+                self._read_count += 1
+                self._summary = self._read_summary({} if rereads_entries else self._headers)
+            return self._summary
+
+    def _read_summary(self, known_headers: dict[EntryId, EntryHeader]) -> LedgerSummary:
+        confirmations = self.evidence.get_confirmations()  # A core may store more meanwhile.
+        try:
+            self._update_headers(known_headers)
+            summary = summarize_ledger(self.ledger, self._headers.values())
+            known_ids = filter(None, [*self.ledger.list_ids()[-1:], self.ledger.read_released()])
+            summary = self.evidence.add_findings(summary, confirmations)
+            highest_id = max(known_ids, default=None)
+            summary = replace(summary, highest_id=highest_id, disk_nonce=self._nonce)
+            self.rejected_ids = self._read_rejections()
+        except OSError as error:
+            if error.errno not in MEDIUM_ERRORS:  # Any other error says nothing about the data.
+                raise
+            warn_once(logger, f"{self.ledger.path} counts as lost: {error.strerror}")
+            return LedgerSummary(can_store=False, is_readable=False)
         token = self.token.read_file()
         quorum = token if token and token[1] else None
         return replace(summary, rejected_ids=self.rejected_ids, recovery_quorum=quorum)
 
     def _update_headers(self, known_headers: dict[EntryId, EntryHeader]) -> None:
         headers = {}
-        for entry_id in self.ledger.list_ids():
+        entry_ids = self.ledger.list_ids()
+        self.entry_count = len(entry_ids)
+        for entry_id in entry_ids:
             if header := known_headers.get(entry_id):
                 headers[entry_id] = header
             elif entry := self.ledger.read_entry(entry_id):

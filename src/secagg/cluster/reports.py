@@ -8,7 +8,13 @@ from msgspec.structs import replace
 
 from secagg.cluster import rebuild_rules
 from secagg.cluster.peer_messages import PeerReportsRequest, Report, ReportRequest
-from secagg.cluster.peers import CONNECTION_TIMEOUT_SECONDS, REPORT_TIMEOUT_SECONDS, PeerClient
+from secagg.cluster.peers import (
+    CONNECTION_TIMEOUT_SECONDS,
+    REPORT_TIMEOUT_SECONDS,
+    SUMMARY_TIMEOUT_SECONDS,
+    PeerClient,
+    extend_timeout,
+)
 from secagg.cluster.rebuild_rules import LedgerSummary, RebuildPlan
 from secagg.cluster.replica_disk import ReplicaDisk
 from secagg.concurrency import get_monotonic_time, sleep_aligned
@@ -85,6 +91,7 @@ class ReportExchange:
             rejected_ids=self._disk.rejected_ids,
             acknowledged_id=self._disk.evidence.acknowledged_entry.read_id(),
             degradations=self._get_degradations(),
+            entry_count=self._disk.entry_count,
         )
 
     async def collect_reports(self, names: Collection[str] | None = None) -> Mapping[str, Report]:
@@ -205,10 +212,15 @@ class ReportExchange:
         has_failed = get_monotonic_time() < self._store_failure_time + _STORE_FAILURE_SECONDS
         return replace(summary, can_store=False) if has_failed else summary
 
+    @property
+    def summary_timeout_seconds(self) -> float:
+        return extend_timeout(SUMMARY_TIMEOUT_SECONDS, self.reports)
+
     async def collect_summaries(self) -> dict[str, LedgerSummary]:
         """Return those of the reachable replicas that can read their disks. Nothing is stopped."""
         summaries, own_summary = await asyncio.gather(
-            self._peers.fetch_summaries(self.reports.keys()), self.create_summary()
+            self._peers.fetch_summaries(self.reports.keys(), self.summary_timeout_seconds),
+            self.create_summary(),
         )
         self._peer_summaries = summaries
         return summaries | {self.name: own_summary}
@@ -233,7 +245,8 @@ class ReportExchange:
             for report in peer_reports:
                 if report.name in absent_names:
                     relay_names[report.name], reports[report.name] = peer_name, report
-        relayed = await self._peers.create_relayed_client(relay_names).fetch_summaries(relay_names)
+        peers = self._peers.create_relayed_client(relay_names)
+        relayed = await peers.fetch_summaries(relay_names, self.summary_timeout_seconds)
         return RebuildInputs(summaries | relayed, relay_names, reports)
 
     async def forecast_rebuild(self) -> RebuildPlan | None:

@@ -14,6 +14,7 @@ from secagg.cluster.peers import (
     DISK_TIMEOUT_SECONDS,
     PeerClient,
     RefusalError,
+    extend_timeout,
 )
 from secagg.cluster.rebuild_rules import LedgerSummary, get_majority_size, plan_recovery
 from secagg.cluster.replica_disk import ReplicaDisk, summarize_ledger
@@ -103,7 +104,8 @@ async def survey_replicas(node: NodeDirectory) -> Survey:
                 f"and would lose their data. Start {own_name}, which catches up by itself; to "
                 "discard their data, stop them first"
             )
-        summaries = await peers.fetch_summaries(reports.keys(), DISK_TIMEOUT_SECONDS)
+        timeout_seconds = extend_timeout(DISK_TIMEOUT_SECONDS, reports)
+        summaries = await peers.fetch_summaries(reports.keys(), timeout_seconds)
         if unread_names := sorted(
             reports.keys() - {name for name, item in summaries.items() if item.is_readable}
         ):
