@@ -109,3 +109,8 @@ Two cold rounds of 154560e7 took about 140 s for an unknown reason. That did not
 - **The publication.** The masks take 2.3 to 3.5 s on these cores, against a limit of 1.6 s. The last checkpoint takes 2 to 3 s, and the three phases 1.5 s.
 - **Four jobs.** One slow site that was still downloading held two jobs' uploads back until 241 and 278 s (PROM-96). The leader was then lost, and 20 GB were repeated, because the disks had refused mirrors. That build also had PROM-134, and that period was not run again.
   In its cold period, the leader got a verdict, probably because three publications ran at once, and two of them took 40 and 48 s.
+
+## Four jobs again
+
+**The question.** With four jobs and the leader lost at the peak of a warm period, 0.4.0 cut off no live site, and 6351aafc cut off 42. PROM-134 and PROM-138 were fixed afterwards. Does today's code still cut any off?
+One machine has too few cores for four jobs at full size, and virtual time has no TCP queues. The smallest deployment that answers it is that of the earlier run alone: 19 machines with 116 cores.
