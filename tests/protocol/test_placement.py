@@ -134,6 +134,35 @@ def test_recovered_node_regains_its_share_sooner_if_its_peers_need_it(peer_capac
     assert cluster.get_demands()["node-1"] <= peer_capacity
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="PROM-96: a weight doubles only each quarter of a round unless a peer is congested",
+)
+def test_recovered_node_is_not_slow_after_half_a_round():
+    cluster = Cluster(3e6, 500e6, 500e6)
+    cluster.run_for(60)
+    cluster.capacities["node-0"] = 500e6
+    cluster.run_for(WORKLOAD.round_seconds / 2)
+
+    assert not is_slow_node(cluster.weights, "node-0")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="PROM-96: a weight halves and doubles, so it misses the ratios between 0.5 and 1",
+)
+@pytest.mark.parametrize("capacities", [(110e6, 135e6), (70e6, 90e6, 90e6)])
+def test_weights_converge_if_the_demand_barely_fits(capacities):
+    cluster = Cluster(*capacities)
+    cluster.run_for(2 * WORKLOAD.round_seconds)
+    cluster.change_count = 0
+    cluster.run_for(WORKLOAD.round_seconds)
+
+    assert cluster.change_count <= 2
+
+
 def test_node_that_stays_slow_is_tried_ever_less():
     cluster = Cluster(31e6, 500e6, 500e6)
     cluster.run_for(2 * WORKLOAD.round_seconds)
