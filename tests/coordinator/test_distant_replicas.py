@@ -326,6 +326,35 @@ def test_mirrors_leave_a_region_whose_loss_the_cluster_survives(
     assert peers.list_other_nodes()[0].name == expected_name
 
 
+@pytest.mark.parametrize(
+    ("aggregator_names", "distant_names", "expected_names"),
+    [
+        pytest.param("a", "yz", "y", id="next_replica_in_the_region"),
+        pytest.param("a", "xz", "x", id="distant_next_replica"),
+        pytest.param("a", "z", "x", id="region_that_every_majority_needs"),
+        pytest.param("a", "", "x", id="one_region"),
+        pytest.param(
+            "ab",
+            "yz",
+            "yz",
+            id="next_aggregator_in_the_region",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="PROM-139: no node measures its distance to an aggregator",
+            ),
+        ),
+    ],
+)
+def test_mirrors_of_an_aggregator_leave_its_region(aggregator_names, distant_names, expected_names):
+    replicas = [SimpleNamespace(name=name) for name in "xyz"]
+    peers = Peers(SimpleNamespace(name="a", replicas=replicas, is_replica=False), None)
+    peers.linked_nodes = [*(SimpleNamespace(name=name) for name in aggregator_names), *replicas]
+    peers.leader_name, peers.distances = "z", create_distances(dict.fromkeys(distant_names, 0.03))
+
+    assert peers.list_other_nodes()[0].name in expected_names
+
+
 def test_finished_copy_of_the_last_sum_causes_no_hedge(tmp_path, monkeypatch):
     """Each read of the clock advances it, and the fast copy to the leader, by one second."""
     now, target_names = 0, []

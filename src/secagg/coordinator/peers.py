@@ -112,13 +112,21 @@ class Peers:
         For a replica with distant peers, the leader comes first, and then the nearest. The first
         one gets the mirrors, from which it can rebuild this node's checkpoints. If the distant
         replicas are a majority, they precede this node's region, whose loss they would survive.
+        An aggregator only skips the replicas of its region, or all mirrors would go to replicas.
         """
         name, get_seconds = self.config.name, self.distances.get_round_trip_seconds
         others = [node for node in self.connected_nodes if node.name != name]
         others.sort(key=lambda node: (node.name < name, node.name))
-        if any(get_seconds(node.name) for node in others) and self.config.is_replica:
-            others.sort(key=lambda node: (node.name != self.leader_name, get_seconds(node.name)))
-            is_distant = self.distances.is_distant
-            if sum(is_distant(node.name) for node in self.config.replicas) >= self.majority_size:
-                others.sort(key=lambda node: not is_distant(node.name))
+        if any(get_seconds(node.name) for node in others):
+            is_distant, replicas = self.distances.is_distant, self.config.replicas
+            near_names = {node.name for node in replicas if not is_distant(node.name)}
+            has_distant_majority = len(replicas) - len(near_names) >= self.majority_size
+            if self.config.is_replica:
+                others.sort(
+                    key=lambda node: (node.name != self.leader_name, get_seconds(node.name))
+                )
+                if has_distant_majority:
+                    others.sort(key=lambda node: not is_distant(node.name))
+            elif has_distant_majority:
+                others.sort(key=lambda node: node.name in near_names)
         return sorted(others, key=lambda node: self.count_slow_votes(node.name))
