@@ -24,6 +24,7 @@ Three builds ran, because the first two showed bugs: d15f8f35, 6351aafc and 76a7
 | The round after a bad one | An early plan, 33 s | As a good day | 423, 423 and 424 s, with measured plans | Met, but no warm round followed a good one |
 | From the last upload to the version | 9 to 20 s | 5 s; 8 s with a replica lost | **6.2 to 9.5 s**; 6.3 to 8.5 s, and **10.6 to 11.2 s** beside the capped disk | Missed |
 | Four jobs, the leader lost in the second period (6351aafc) | 537 to 1,062 s; 0 cut off | 600 s; 0 | **608 to 722 s; 42 cut off** | Missed |
+| The same [at e62dfbba](#four-jobs-again) | | 600 s; 0 | **580 to 777 s**; 0 cut off | Period missed |
 | The same in the cold period (76a7d55c), rounds | | | 508 to 557 s; 0 cut off | No interval exists yet |
 
 The main job's limit is its slowest site's delta, training and narrow upload at the nominal rates: 375 to 391 s. The [publication's](publication-path.md) is about 4 s, or 6 s with a replica lost.
@@ -107,10 +108,34 @@ Two cold rounds of 154560e7 took about 140 s for an unknown reason. That did not
 - **Weights still oscillate under load,** between 0.5 and 1 on two saturated replicas, and a capped node is tried again whenever a peer is congested. A recovered one stayed nearly idle for most of a round in three cases, because its peers did not need it.
 - **A capped disk** shows only under the uploads. Its 2.8 GB are repeated, and two replicas unmask alone.
 - **The publication.** The masks take 2.3 to 3.5 s on these cores, against a limit of 1.6 s. The last checkpoint takes 2 to 3 s, and the three phases 1.5 s.
-- **Four jobs.** One slow site that was still downloading held two jobs' uploads back until 241 and 278 s (PROM-96). The leader was then lost, and 20 GB were repeated, because the disks had refused mirrors. That build also had PROM-134, and that period was not run again.
+- **Four jobs.** One slow site that was still downloading held two jobs' uploads back until 241 and 278 s (PROM-96). The leader was then lost, and 20 GB were repeated, because the disks had refused mirrors. That build also had PROM-134, and [a later run](#four-jobs-again) cut off no site.
   In its cold period, the leader got a verdict, probably because three publications ran at once, and two of them took 40 and 48 s.
 
 ## Four jobs again
 
 **The question.** With four jobs and the leader lost at the peak of a warm period, 0.4.0 cut off no live site, and 6351aafc cut off 42. PROM-134 and PROM-138 were fixed afterwards. Does today's code still cut any off?
 One machine has too few cores for four jobs at full size, and virtual time has no TCP queues. The smallest deployment that answers it is that of the earlier run alone: 19 machines with 116 cores.
+
+**No live site was cut off, but with little margin, and the period was missed.** e62dfbba ran once, and the leader was cut off for good 339 s into the second period, against 336 s before.
+All eight versions were right. The replicas' links carried 315 to 443 MB/s in each direction at once, against 377 to 419, on other machines of the same kind.
+
+| The second period | 0.4.0 | 6351aafc | e62dfbba |
+| --- | --- | --- | --- |
+| Live sites cut off; aborts | 0; 3 | 42; 0 | **0; 0** |
+| Seconds of the rounds | 444 to over 780 | 535 to 592 | 499, 545, 569, 581 |
+| Seconds since each job's previous version | 537 to 1,062 | 608 to 722 | **580, 686, 742, 777** |
+| The last report of each job, s | Over 330 in three jobs | 278, 241, 160, 167 | 138, 199, 112, 196 |
+| GB of uploads sent twice | | 19.6 | 12.7 |
+| Seconds of the cold period's rounds | 465 to 478 | 457 to 501 | 452 to 461 |
+
+The intervals grew because the cold rounds were shorter. They also contain the jobs' move to their slots, which was -58 to +48 s here.
+
+**This does not show that PROM-134 was the cause, nor that the fault is gone.** Mirrors were refused for space again, and 108 times a site at 2 Mbps repeated 5 to 39 MB of its upload.
+The two jobs that lost sites before had begun their uploads 140 and 42 s sooner this time, so the repetitions fitted. The last uploads of the other two ended at 560 and 572 s.
+
+- **Mirrors are refused on a disk that is three quarters empty.** The refusals began when 6 of 24 GB were in use. A mirror must fit beside the *final* sizes of all admitted uploads, whereas an upload must only fit until its own checkpoint. So admission uses up the mirrors' space.
+- **Mirrors are probably deleted too.** In one job, 23 of 25 sites repeated 34 MB or more, which is about their whole prefix, although mirrors had been accepted for its first minute. `evict_prefixes` treats a mirror as an abandoned prefix. No log records it.
+- **A healthy replica was nearly idle for over three minutes.** Its link is a fifth slower than the others', and its weight fell to 0.20 during the downloads. It had under 1 GB of files while the two others began to refuse each other's mirrors, because mirrors avoid a slow node.
+
+Neither of two changes was made, because a run takes half an hour and only one was possible. Judging a mirror by the present usage can overfill the disk: admitted uploads may take 85%, and keep growing after the mirrors have reached 77.5% with them.
+Reserving the narrow mirrors' final sizes takes 4 to 5.5 GB of a budget of 17 from the uploads, which already waited up to 279 s for a slot. These disks have half of the 50 GB that the sizing table gives for four jobs.

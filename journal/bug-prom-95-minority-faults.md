@@ -48,3 +48,15 @@ These runs had different loads, so they show neither a gain nor a loss. `tests/f
 - **The sum of the waits.** A silent site costs 3 s and a failover 1.5 to 4 s, so two silent sites and a failover can exceed 8 s. [PROM-21](bug-prom-21-short-rounds-and-busy-cpu.md) has the options.
 - **A throttled node.** All 124 degraded cases passed, but four with a throttle took 21.6 to 27.3 s, where a round without a fault takes about 2 s. No change was tried.
 - **A site that reaches only a degraded node** is still left out. No change was tried.
+
+## Expected failures
+
+`tests/deterministic/test_minority_fault_limits.py` has these cases. Each failed for four seeds, and passed without its trigger.
+
+| Clause | Case |
+| --- | --- |
+| Dropouts and a failover in 8 s | Three sites fall silent in successive phases, and the leader in the reveal. About every second seed aborts, so the test tries twelve. One dropout never did. |
+| A saturated CPU in 8 s | All replicas are 50 times slower. A round of 60 s survives that. |
+| Uploads that barely fit | Trainers return after 20.5 s of 30, which is 6.5 s after `context.deadline`, and upload for 5 s. Trainers that kept that deadline lost no site in any run with near replicas. |
+| A distant remaining replica | It is about 210 ms away, in a round of 40 s with a hung trainer. Trainers that keep their deadline lose the attempt too, in four of six runs. |
+| A site that reaches only a degraded node | That node's fsync takes 2 s. |

@@ -18,3 +18,14 @@ Later changes moved the draws again, so seed 0 passes without a fix of this faul
 ## A leader that still copies old versions
 
 Fixed: [slow-leader.md](slow-leader.md) has the cause and the figures. The test is `test_returning_replica_downloads_the_base_model_before_old_versions`.
+
+## What remains, and its expected failures
+
+| Clause | Test | Evidence |
+| --- | --- | --- |
+| Repeated prefixes | `test_follower_that_is_throttled_during_the_uploads_makes_no_site_repeat_bytes` | |
+| Refused mirrors | `test_admitted_uploads_leave_space_for_a_narrow_mirror` | [Four jobs on separate machines](bad-day.md#four-jobs-again) |
+| Oscillating weights | `test_weights_converge_if_the_demand_barely_fits` | Under a constant demand of 240 MB/s, nodes of 110 and 125 MB/s changed a weight between 0.5 and 1 every 18 s. Neither value fits. |
+| An idle replica | `test_recovered_node_is_not_slow_after_half_a_round` | From the lowest weight, it counts as slow for over 600 s. |
+| A full link without a signal | `test_sites_keep_their_rates_on_the_full_link_of_a_single_node` | Eight sites measured 0.35 of their uplinks, for three seeds. |
+| A slow site that returns | `test_site_that_returns_without_its_model_is_counted_or_holds_no_round` | |

@@ -77,6 +77,21 @@ def test_eviction_deletes_only_the_prefixes_that_an_upload_needs(budget_fraction
     assert state.reserve_upload(3, SLOW_RATE, 0.0) == (budget_fraction > 1)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="PROM-96: no space is reserved for mirrors"
+)
+def test_admitted_uploads_leave_space_for_a_narrow_mirror():
+    state = create_state(free_size=20 * SIZE)
+    state.run.upload_format.is_narrow = lambda slot: slot == 0
+    assert state.has_mirror_space(SIZE, is_narrow=True)
+
+    for slot in range(1, 60):
+        state.reserve_upload(slot, SLOW_RATE if slot < 30 else MEDIUM_RATE, 0.0)
+
+    if not state.has_mirror_space(SIZE, is_narrow=True):
+        pytest.fail("the mirror is refused although no byte is staged yet")
+
+
 def test_mirrors_leave_disk_space_for_uploads():
     state = create_state(free_size=10 * SIZE)
     assert state.has_mirror_space(SIZE)
