@@ -133,9 +133,9 @@ The intervals grew because the cold rounds were shorter. They also contain the j
 **This does not show that PROM-134 was the cause, nor that the fault is gone.** Mirrors were refused for space again, and 108 times a site at 2 Mbps repeated 5 to 39 MB of its upload.
 The two jobs that lost sites before had begun their uploads 140 and 42 s sooner this time, so the repetitions fitted. The last uploads of the other two ended at 560 and 572 s.
 
-- **Mirrors are refused on a disk that is three quarters empty.** The refusals began when 6 of 24 GB were in use. A mirror must fit beside the *final* sizes of all admitted uploads, whereas an upload must only fit until its own checkpoint. So admission uses up the mirrors' space.
+- **Mirrors are refused on a disk that is three quarters empty.** The refusals began when 6 of 24 GB were in use; the log does not say when they reached the narrow mirrors. A mirror must fit beside the *final* sizes of all admitted uploads, whereas an upload must only fit until its own checkpoint. So admission uses up the mirrors' space.
 - **Mirrors are probably deleted too.** In one job, 23 of 25 sites repeated 34 MB or more, which is about their whole prefix, although mirrors had been accepted for its first minute. `evict_prefixes` treats a mirror as an abandoned prefix. No log records it.
 - **A healthy replica was nearly idle for over three minutes.** Its link is a fifth slower than the others', and its weight fell to 0.20 during the downloads. It had under 1 GB of files while the two others began to refuse each other's mirrors, because mirrors avoid a slow node.
 
-Neither of two changes was made, because a run takes half an hour and only one was possible. Judging a mirror by the present usage can overfill the disk: admitted uploads may take 85%, and keep growing after the mirrors have reached 77.5% with them.
+Two changes were considered and not made, because neither is safe without more such runs. Judging a mirror by the present usage can overfill the disk: admitted uploads may take 85%, and keep growing after the mirrors have reached 77.5% with them.
 Reserving the narrow mirrors' final sizes takes 4 to 5.5 GB of a budget of 17 from the uploads, which already waited up to 279 s for a slot. These disks have half of the 50 GB that the sizing table gives for four jobs.
