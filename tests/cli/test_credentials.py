@@ -26,6 +26,7 @@ from tests.cli.steps import (
 from tests.support.commands import read_error_output, read_json_output, run_command
 from tests.support.monitoring import fetch_page
 from tests.support.replica_group import wait_until
+from tests.support.votes import wait_for_all_votes
 
 FEDERATION = FederationDirectory(Path("federation"))
 NODE_PORT_NAMES = ("peer", "core", "supervisor", "etcd_client", "etcd_peer")
@@ -69,6 +70,7 @@ def test_revoked_operator_and_node_stay_refused_after_failover_and_restart(start
         lambda: list_admitting_ports(old_node, survivor) == NODE_PORT_NAMES, "it is admitted"
     )
     run_command("authority", "renew", "federation", "--node", old_name, "--offline")
+    wait_for_all_votes(FEDERATION.path)
     run_command("authority", "revoke", "federation", "--node", old_name, "--timeout", 60)
     assert processes[old_name].wait(60) == 1
 
@@ -222,6 +224,7 @@ def test_no_command_revokes_one_of_two_running_replicas(start_command):
         return [node["state"] in ("leader", "following") for node in report["nodes"]]
 
     wait_for_status(lambda report: all(list_running_flags(report)))
+    wait_for_all_votes(FEDERATION.path)
     processes[2].terminate()
     processes[2].wait(60)
     wait_for_status(lambda report: list_running_flags(report) == [True, True, False])

@@ -4,12 +4,9 @@ from pathlib import Path
 
 from secagg.configuration import NodeDirectory
 from secagg.identity.revocations import RevocationSet
-from tests.cli.test_revocation_checks import (
-    list_sent_revocations,
-    start_replicas,
-    wait_for_all_votes,
-)
+from tests.cli.test_revocation_checks import FEDERATION, list_sent_revocations, start_replicas
 from tests.support.commands import run_command
+from tests.support.votes import wait_for_all_votes
 
 
 def test_offline_successor_joins_while_a_revocation_is_deferred(start_command):
@@ -22,7 +19,7 @@ def test_offline_successor_joins_while_a_revocation_is_deferred(start_command):
     run_command(*command, "replica-2", "--output", "new")
 
     start_command("coordinator", "run", "new")
-    wait_for_all_votes()
+    wait_for_all_votes(FEDERATION.path)
     run_command("authority", "sync", "federation", "--timeout", 60)
     assert sorted(list_sent_revocations()) == ["replica-1", "replica-2"]
     run_command(*command, "replica-1", "--output", "later")

@@ -12,7 +12,6 @@ import pytest
 from secagg.administration.authority.operators import create_operator
 from secagg.administration.authority.record import read_authority_state
 from secagg.administration.directories import FederationDirectory
-from secagg.administration.queries.failover import request_first
 from secagg.cli.authority import check_node_revocation
 from secagg.cli.session import run_with_client
 from secagg.cluster.etcd_binary import require_etcd
@@ -23,6 +22,7 @@ from secagg.protocol.credentials import verify_revocation
 from tests.cli.steps import INIT, wait_for_status
 from tests.support.commands import read_error_output, run_command
 from tests.support.replica_group import wait_until
+from tests.support.votes import wait_for_all_votes
 
 FEDERATION = FederationDirectory(Path("federation"))
 
@@ -106,6 +106,7 @@ def test_revocation_needs_a_majority_of_other_voters(start_command, monkeypatch,
         patch.setenv("SECAGG_ETCD", str(executable))
         supervisor = start_command("coordinator", "run", first.path)
     wait_for_status(lambda report: all(node["head_version"] == 0 for node in report["nodes"]))
+    wait_for_all_votes(FEDERATION.path)
     Path("etcd.broken").touch()
     find_etcd_process(supervisor).kill()
     if has_leader:
@@ -129,14 +130,6 @@ def test_revocation_needs_a_majority_of_other_voters(start_command, monkeypatch,
     assert not read_authority_state(FEDERATION.authority_path).revocations
 
 
-def wait_for_all_votes(path=FEDERATION.path):
-    async def confirm_votes(client):
-        for endpoint in client.directory.config.endpoints:
-            await request_first([endpoint], client.confirm_vote, 120)
-
-    run_with_client(path, 10, confirm_votes)
-
-
 def start_replicas(start_command):
     run_command(*INIT, "--sites", 3, "--set", "worker_count=1")
     nodes = FEDERATION.node_directories
@@ -144,7 +137,7 @@ def start_replicas(start_command):
     wait_for_status(
         lambda report: all(node["state"] in ("leader", "following") for node in report["nodes"])
     )
-    wait_for_all_votes()
+    wait_for_all_votes(FEDERATION.path)
     return processes
 
 
@@ -166,7 +159,7 @@ def test_unsent_revocations_are_sent_only_while_a_majority_remains(start_command
     processes[0].terminate()
     processes[0].wait(60)
     start_command("coordinator", "run", "replica-1")
-    wait_for_all_votes()
+    wait_for_all_votes(FEDERATION.path)
     run_command("authority", "sync", "federation", "--timeout", 60)
     assert list_sent_revocations() == ["replica-1", "replica-2"]
 
@@ -221,7 +214,7 @@ def test_revocation_is_sent_if_the_successor_is_a_required_voter(start_command):
     processes[0].terminate()
     processes[0].wait(60)
     start_command("coordinator", "run", "new")
-    wait_for_all_votes()
+    wait_for_all_votes(FEDERATION.path)
     processes[2].terminate()
     processes[2].wait(60)
 

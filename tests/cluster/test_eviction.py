@@ -108,6 +108,7 @@ def suspend_revocation_restart(path, replicas):
     replicas[0].start(preamble=SUSPENDED_RESTART_PREAMBLE.format(path=str(marker_path)))
     start_replicas(*replicas[1:])
     wait_until_serving(replicas[0])
+    assert_all_are_voters(replicas, {})
     replicas[0].write_value("key", b"acknowledged")
     revoke_aggregator(authority, replicas[0])
     wait_until(marker_path.exists, "etcd stops")

@@ -168,6 +168,9 @@ def test_chosen_replica_that_crashes_does_not_repeat_the_recovery(replicas):
     wait_until(lambda: all("unreachable" in item.read_reason() for item in others), "they wait")
     start_replicas(chosen)
     wait_until_serving(*others)
+    start = max(chosen.ledger.read_headers().values(), key=lambda header: header.position)
+    if len(start.members) < len(replicas):  # One has answered late, and has joined without a vote.
+        assert_all_are_voters(replicas, {})
     chosen.kill()
     chosen.restore_disk()
     others[0].write_value("key", b"acknowledged")

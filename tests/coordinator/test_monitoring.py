@@ -22,6 +22,7 @@ from tests.support.commands import COMMAND, run_command
 from tests.support.federations import create_small_federation
 from tests.support.monitoring import fetch_page
 from tests.support.replica_group import wait_until
+from tests.support.votes import wait_for_all_votes
 
 RULES_PATH = Path(__file__).parents[2] / "deploy" / "secagg.rules.yml"
 TRAINER = """
@@ -104,6 +105,7 @@ def test_every_node_reports_rounds_failover_and_quorum_loss(tmp_path):
                 site_id in fetch_page(node, "/metrics")[1] for site_id in federation.site_ids
             )
 
+        wait_for_all_votes(federation.path)
         (leader,) = [node for node in nodes if fetch_metrics(node)["is_leader"]]
         cluster.kill_nodes(leader.config.name)
         aggregator, remaining, last = [node for node in nodes if node is not leader]

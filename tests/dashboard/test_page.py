@@ -21,6 +21,7 @@ from tests.support.commands import COMMAND, run_command
 from tests.support.federations import create_small_federation
 from tests.support.mock_replica import MockReplica, serve_replicas
 from tests.support.replica_group import wait_until
+from tests.support.votes import wait_for_all_votes
 
 MARKUP = "<img src=x onerror=alert(1)><b>é"
 TRAINER = """
@@ -151,6 +152,7 @@ def test_page_follows_a_cluster_through_a_round_and_an_outage(tmp_path, browser,
         assert_page_is_clean(browser, url)
         click_element(browser, "#close")
 
+        wait_for_all_votes(federation.path)
         cluster.kill_nodes("replica-1")
         wait_for_text(browser, "#alerts", "Warning: replica-1 does not follow the leader")
         wait_for_text(browser, "#health", "Warning")

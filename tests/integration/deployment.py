@@ -28,6 +28,7 @@ from secagg.storage.history import list_history_blobs
 from tests.integration import base_case
 from tests.support.commands import COMMAND
 from tests.support.replica_group import wait_until
+from tests.support.votes import wait_for_all_votes
 
 REPOSITORY_PATH = Path(__file__).parents[2]
 DEFAULT_SETTINGS = {"round_seconds": 120, "back_to_back": True, "max_versions": 1, "paused": True}
@@ -184,6 +185,9 @@ class Deployment:
             lambda status: status.connected_site_count == site_count,
             f"{site_count} sites are connected",
         )
+
+    def wait_for_all_votes(self):
+        wait_for_all_votes(self.path)
 
     def wait_for_version(self, version):
         wait_until(

@@ -375,6 +375,7 @@ def test_groups_of_a_stopped_replica_are_scrubbed_and_a_minority_cannot_report(c
     first, second, _ = archive.nodes
     archive.start_archive(*FAST_SCRUB)
     manifests = archive.wait_until_moved()
+    archive.deployment.wait_for_all_votes()
     archive.cluster.stop_nodes(first)  # It scrubs group 0.
 
     archive.servers[0].corrupt_blob(manifests[5].delta)
@@ -545,6 +546,7 @@ def test_replace_counts_only_the_archived_versions_that_a_bucket_has_now(create_
     *remaining, replaced = archive.nodes
     archive.start_archive()
     manifests = archive.wait_until_moved()
+    archive.deployment.wait_for_all_votes()
     archive.cluster.stop_nodes(replaced)
     delta = manifests[5].delta
 
@@ -573,6 +575,7 @@ def test_replace_counts_no_object_that_fails_beside_a_stopped_bucket(create_arch
     *_, replaced = archive.nodes
     archive.start_archive()
     manifests = archive.wait_until_moved()
+    archive.deployment.wait_for_all_votes()
     archive.cluster.stop_nodes(replaced)
     archive.servers[0].overwrite_blob(manifests[5].delta)
     archive.servers[1].kill()

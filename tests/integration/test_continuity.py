@@ -42,6 +42,7 @@ def test_attempt_survives_kill_of_the_leader(
         gate.open()
     for site_id, gate in zip(ALL_SITES, gates, strict=True):
         deployment.start_site_thread(site_id, observer=gate)
+    deployment.wait_for_all_votes()
     deployment.start_training()
     wait_until(lambda: all(gate.has_reached_step.is_set() for gate in gates), "sites reach step")
     wait_until(
@@ -139,6 +140,7 @@ def test_cadence_does_not_drift_across_a_failover(create_deployment):
     )
     deployment.start_training()
     deployment.wait_for_version(1)
+    deployment.wait_for_all_votes()
     origin, leader = deployment.list_attempts()[0].opened_at, deployment.get_status().leader
     follower = next(name for name in deployment.cluster.nodes if name != leader)
 

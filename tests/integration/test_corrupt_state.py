@@ -29,14 +29,14 @@ def read_history(deployment):
 
 
 def wait_for_whole_ledgers(deployment):
-    """Wait until every replica has stored and noted the same entries."""
+    """Wait until every replica votes, and has stored and noted the same entries."""
     nodes = deployment.cluster.nodes.values()
 
     def have_same_release():
         released_ids = {open_node_ledger(node).read_released() for node in nodes}
         return released_ids == {read_head(node).id for node in nodes} and len(released_ids) == 1
 
-    deployment.get_status()
+    deployment.wait_for_all_votes()
     wait_until(have_same_release, "the ledgers are equal")
 
 

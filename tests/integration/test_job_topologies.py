@@ -33,6 +33,7 @@ def test_both_jobs_survive_the_loss_of_two_replicas_and_the_aggregator(tmp_path)
         train_jobs(deployment, {DEFAULT_JOB: 2, JOB: 2})
         assert BlobStore(cluster.nodes[AGGREGATOR].get_job_directory(JOB) / "blobs").list_attempts()
 
+        deployment.wait_for_all_votes()
         leader_name = deployment.get_status().leader
         follower_name = max(set(cluster.nodes) - {leader_name, AGGREGATOR})
         for job in (DEFAULT_JOB, JOB):

@@ -92,6 +92,7 @@ def test_both_jobs_survive_a_leader_kill_a_recovery_and_a_restore(create_deploym
     create_job(deployment)
     start_sites(deployment)
     train_jobs(deployment, {DEFAULT_JOB: 1, JOB: 1})
+    deployment.wait_for_all_votes()
     for job in INITIAL_WEIGHTS:
         resume_job(deployment, job, 8)
     cluster.kill_nodes(leader_name := deployment.get_status().leader)

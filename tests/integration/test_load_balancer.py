@@ -23,6 +23,7 @@ def test_one_address_counts_every_site_also_after_a_node_fails(tmp_path):
         deployment.start_training(train)
         deployment.wait_for_version(1)
 
+        deployment.wait_for_all_votes()
         busiest_node = max(deployment.get_status().nodes, key=lambda node: node.site_count)
         deployment.cluster.kill_nodes(busiest_node.name)
         deployment.wait_for_status(

@@ -122,6 +122,7 @@ def test_quorum_loss_with_an_old_disk_keeps_files_and_needs_consent(create_deplo
     deployment.wait_for_version(1)
     survivor, returning, lost = cluster.nodes
     deployment.wait_until_complete(survivor)
+    deployment.wait_for_all_votes()
     cluster.stop_nodes(survivor)
     lost_version = train_until(deployment, 3)
     cluster.kill_nodes(returning)
@@ -180,6 +181,7 @@ def test_refused_recover_on_a_stale_replica_leaves_the_running_ones_alone(
     deployment.start_training()
     deployment.wait_for_version(1)
     deployment.wait_until_complete(stale)
+    deployment.wait_for_all_votes()
     cluster.stop_nodes(stale)
     expected = train_until(deployment, 2)
     generation = read_head(cluster.nodes[others[0]]).generation

@@ -34,6 +34,7 @@ def test_versions_have_the_promised_variance_with_dropouts_and_a_failover(create
     deployment.stop_sites("site-6")
     deployment.start_site_process("site-6", trainer="block")
     deployment.wait_for_connected_sites(6)
+    deployment.wait_for_all_votes()
     deployment.change_settings(max_versions=2)
     wait_until(lambda: "is blocked" in (deployment.path / "site-6.log").read_text(), "training")
     deployment.cluster.kill_nodes(deployment.get_status().leader)

@@ -17,6 +17,7 @@ import pytest
 from secagg import Client, TrainContext
 from tests.support.commands import read_json_output
 from tests.support.replica_group import wait_until
+from tests.support.votes import wait_for_all_votes
 
 REPOSITORY_PATH = Path(__file__).parents[2]
 STORE = runpy.run_path(REPOSITORY_PATH / "examples/store_forecast/store.py")
@@ -138,6 +139,7 @@ def test_quickstart_matches_plaintext_with_dropouts_and_a_killed_leader(shell, t
         "version 6 is evaluated",
     )
 
+    wait_for_all_votes(path)
     # Stopped functions keep the evaluation open while its leader is killed.
     functions = shell.list_processes("sites/site-1")[1:]
     send_signal(functions, signal.SIGSTOP)

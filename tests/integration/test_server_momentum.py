@@ -26,6 +26,7 @@ def test_versions_follow_the_formula_across_a_leader_kill_and_a_revert(create_de
     deployment.start_training()
     train_until(deployment, 2)
     deployment.stop_sites(SITE_D)
+    deployment.wait_for_all_votes()
     deployment.cluster.kill_nodes(deployment.get_status().leader)
     train_until(deployment, 4)
     run_command("model", "revert", path, "--to", 1, "--accept-disclosure")

@@ -71,6 +71,7 @@ def test_follower_tracks_the_tag_across_a_leader_kill(create_deployment, tmp_pat
         try:
             assert follower.stdout.readline().startswith("Wrote version 2 ")
             assert_version_values(load_file(output_path), 2)
+            deployment.wait_for_all_votes()
             deployment.cluster.kill_nodes(deployment.get_status().leader)
             result = run_command(
                 "model", "tag", "--job", job, path, "production", 1, "--timeout", 90

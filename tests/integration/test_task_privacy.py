@@ -46,6 +46,7 @@ def test_sums_have_the_stated_deviation_with_a_dropout_and_a_failover(create_dep
 
     first = read_json_output(*private_arguments, f"--config=failing_site={site_ids[1]}")
     options = (f"--output={output}", f"--config=awaited_path={tmp_path / 'killed'}")
+    deployment.wait_for_all_votes()
     with subprocess.Popen([*COMMAND, *private_arguments, *options]) as command:
         status = deployment.wait_for_status(lambda status: status.open_tasks, "the task is open")
         deployment.stop_sites(site_ids[0])

@@ -39,6 +39,7 @@ def test_sum_survives_a_leader_kill_a_recovery_and_a_restore(create_deployment, 
     output = tmp_path / "sums.json"
     arguments = list_sum_arguments(deployment, f"--output={output}", "--config=seconds=3")
 
+    deployment.wait_for_all_votes()
     with subprocess.Popen([*COMMAND, *arguments]) as command:
         status = deployment.wait_for_status(lambda status: status.open_tasks, "the task is open")
         cluster.kill_nodes(status.leader)
@@ -96,6 +97,7 @@ def test_stored_uploads_survive_the_loss_of_their_site_and_of_the_leader(create_
         logs = {site_id: (path / f"{site_id}.log").read_text() for site_id in other_ids}
         return [site_id for site_id, text in logs.items() if "upload stored" in text]
 
+    deployment.wait_for_all_votes()
     with subprocess.Popen(arguments, stdout=subprocess.PIPE) as command:
         wait_until(list_stored_sites, "a site's upload is stored")
         deployment.stop_sites(list_stored_sites()[0])

@@ -306,11 +306,16 @@ def kill_replicas(*replicas):
 
 
 def wait_until_removed(absent, *witnesses):
-    """Publish a version without `absent`."""
+    """Publish a version without `absent`. It may also remove a witness whose core starts late."""
+    names = {witness.path.name for witness in witnesses}
+
+    def has_recorded(witness):
+        head = witness.read_head()
+        return absent.path.name not in head.members and names <= set(head.voters)
+
     witnesses[0].write_values({}, version=1)
     wait_until(
-        lambda: all(absent.path.name not in w.read_head().members for w in witnesses),
-        f"{absent.path.name} is recorded as removed",
+        lambda: all(map(has_recorded, witnesses)), f"{absent.path.name} is recorded as removed"
     )
 
 
@@ -324,7 +329,7 @@ def assert_no_member_starts(*replicas):
 
 
 def assert_all_are_voters(replicas, expected_values):
-    """Each is a member of etcd and of the ledger, and has the values on its own disk."""
+    """Each votes in etcd and in the ledger, and has the values on its own disk."""
     names = sorted(replica.path.name for replica in replicas)
     for replica in replicas:
         values = replica.read_values()
@@ -334,9 +339,9 @@ def assert_all_are_voters(replicas, expected_values):
     def is_complete(replica):
         headers = replica.ledger.read_headers()
         head = select_head(headers.values())
-        return head and list(head.members) == names and not trace_chain(head, headers).gaps
+        return head and list(head.voters) == names and not trace_chain(head, headers).gaps
 
-    wait_until(lambda: all(map(is_complete, replicas)), "all are members with a whole chain")
+    wait_until(lambda: all(map(is_complete, replicas)), "all are voters with a whole chain")
 
 
 def sort_leader_first(replicas):
