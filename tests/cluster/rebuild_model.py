@@ -112,6 +112,8 @@ class Replica(NamedTuple):
     is_wiped: bool = False
     read_by: int = 0
     """The recovery entries whose command has read its disk nonce. It stands for that nonce."""
+    is_revoked: bool = False
+    """Only `test_revoked_member_model.py` sets it."""
 
 
 class State(NamedTuple):
