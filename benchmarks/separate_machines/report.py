@@ -88,7 +88,7 @@ def merge_events(machines, stop_time):
     history = events.History()
     for event in all_events:
         version = get_event_version(event)
-        is_after_stop = stop_time < math.inf and version > head_versions[event.job]
+        is_after_stop = event.time > stop_time and version > head_versions[event.job]
         is_lag = isinstance(event, events.BlobLost) and (event.job, version) in intact_versions
         if not (is_after_stop or is_lag or isinstance(event, events.AttemptEnded)):
             history.append_event(event)

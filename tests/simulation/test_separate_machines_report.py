@@ -37,6 +37,13 @@ def test_attempt_and_version_that_ended_after_the_stop_are_left_out():
     assert history.list_events(events.VersionRead) == reads[:1]
 
 
+def test_read_before_the_stop_stays_although_no_replica_has_its_version():
+    read = events.VersionRead(0, 2, b"digest", time=104.0)
+    machines = [create_machine(create_attempt_end(1, 1, 100.0)), create_machine(read)]
+
+    assert merge_events(machines, stop_time=105.0).list_events(events.VersionRead) == [read]
+
+
 def test_blob_is_lost_only_if_every_replica_that_listed_its_version_lacks_one():
     chain, loss = events.ChainListed((b"0", b"1")), events.BlobLost(1, b"blob")
     lagging_replica, cut_off_replica = create_machine(chain, loss), create_machine()
