@@ -51,7 +51,7 @@ These runs had different loads, so they show neither a gain nor a loss. `tests/f
 
 ## Expected failures
 
-`tests/deterministic/test_minority_fault_limits.py` has these cases. Each failed for four seeds, and passed without its trigger.
+`tests/deterministic/test_minority_fault_limits.py` has these cases. Each of the first five failed for four seeds, and passed without its trigger.
 
 | Clause | Case |
 | --- | --- |
@@ -60,3 +60,6 @@ These runs had different loads, so they show neither a gain nor a loss. `tests/f
 | Uploads that barely fit | Trainers return after 20.5 s of 30, which is 6.5 s after `context.deadline`, and upload for 5 s. Trainers that kept that deadline lost no site in any run with near replicas. |
 | A distant remaining replica | It is about 210 ms away, in a round of 40 s with a hung trainer. Trainers that keep their deadline lose the attempt too, in four of six runs. |
 | A site that reaches only a degraded node | That node's fsync takes 2 s. |
+| A throttled leader | Handshakes take 2 kB each way, and the link 0.04 Mbps. Six of ten seeds add 21 to 23 s, so the test tries sixteen. |
+
+The simulated handshakes have no size otherwise, and the leader then adds at most 15.3 s in 36 runs. On real processes, twelve cases of `degraded_[35]-throttle-leader` took 7 to 31 s for the whole round, four of them over 20 s, at a load average of 30 to 80.

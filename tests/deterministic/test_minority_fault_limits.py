@@ -1,11 +1,11 @@
-"""Faults that still cost an attempt or a live site. Each case also runs without its trigger."""
+"""Faults that still cost an attempt, a site or time. Most cases also run without their trigger."""
 
 import asyncio
 import collections
 
 import pytest
 
-from tests.deterministic import faults
+from tests.deterministic import added_time, faults, network
 from tests.deterministic.federation import Layout
 from tests.deterministic.test_promise_limits import mark_known_failure
 from tests.deterministic.world import open_world
@@ -134,3 +134,27 @@ def test_site_that_reaches_only_one_follower_is_counted(is_degraded):
         world.wait_for_version(world.checker.head_version + 2, 120)
 
         check_next_attempt(world, 4)
+
+
+@mark_known_failure("PROM-95: TLS handshakes fill the link of a throttled leader")
+def test_throttled_leader_adds_at_most_20_seconds_with_real_handshake_sizes(monkeypatch):
+    """About every second seed fails. Each selects the phase `keys` or `shares` for the fault."""
+    take_segment = network.Transport._take_segment
+
+    def take_segment_with_certificates(transport):
+        if (segment := take_segment(transport)) is network._HELLO:
+            transport._network.reserve_path(transport._source, transport._target, 2000)
+        return segment
+
+    def throttle_link(world, machine, seconds):
+        machine.set_link_rate(5000)
+
+    monkeypatch.setattr(network.Transport, "_take_segment", take_segment_with_certificates)
+    for seed in (seed for seed in range(48) if seed % len(added_time.PHASES) < 2):
+        healthy_intervals = added_time.measure_intervals(None, False, 3, seed)
+        intervals = added_time.measure_intervals(throttle_link, True, 3, seed)
+        seconds = max(
+            actual - healthy for actual, healthy in zip(intervals, healthy_intervals, strict=True)
+        )
+        if seconds > added_time.MAX_ADDED_SECONDS:
+            pytest.fail(f"the fault added {seconds=:.1f} with {seed=}, expected at most 20")
