@@ -1,6 +1,7 @@
 """Probes whose durations are given, and the replacement of slow connections."""
 
 import asyncio
+import contextlib
 import itertools
 import math
 import time
@@ -447,3 +448,56 @@ def test_slow_node_neither_lowers_the_rate_nor_proves_a_slow_link(transfers):
 
     assert transfers.direction.rate == SLOW_RATE
     assert transfers.link.get_report_fields()["may_have_fast_link"]
+
+
+FAST_SPEED = 10
+"""At this multiple of `SLOW_RATE`, `MODEL_BYTES` take 32 s."""
+
+
+@pytest.fixture
+def replaced_transfers(transfers):
+    """A fast transfer has collapsed after 10 s, and its next connection goes to the same node."""
+    transfers.direction.estimator.add_lower_bound(FAST_SPEED * SLOW_RATE, transfers.now)
+    with pytest.raises(UnavailableError, match="incomplete"):
+        transfers.run_transfer(lambda seconds: FAST_SPEED * (seconds < 10), size=MODEL_BYTES)
+    assert not transfers.direction._connection.move_to_next_node.called
+    return transfers
+
+
+@pytest.mark.parametrize("fast_seconds", [0, 10])
+def test_fast_site_leaves_a_node_once_if_its_replacement_is_slow(replaced_transfers, fast_seconds):
+    direction = replaced_transfers.direction
+    with pytest.raises(UnavailableError, match="incomplete"):
+        replaced_transfers.run_transfer(
+            lambda seconds: FAST_SPEED if seconds < fast_seconds else 0.3, size=55 * 10**6
+        )
+    assert direction.rate == FAST_SPEED * SLOW_RATE
+
+    replaced_transfers.run_transfer(lambda _: 0.3, OTHER_NODE, size=30 * 10**6)
+
+    assert direction._connection.move_to_next_node.call_count == 1
+    assert direction.rate == 0.3 * SLOW_RATE
+
+
+@pytest.mark.parametrize(
+    ("seconds_left", "has_moved"), [(-1, False), (10, False), (80, True), (150, False)]
+)
+def test_replacement_of_110_seconds_moves_only_if_that_meets_the_deadline(
+    replaced_transfers, seconds_left, has_moved
+):
+    connection = replaced_transfers.direction._connection
+    connection.status = replace(connection.status, run=b"run")
+    replaced_transfers.link.set_deadline(b"run", seconds_left)
+
+    with pytest.raises(UnavailableError) if has_moved else contextlib.nullcontext():
+        replaced_transfers.run_transfer(lambda _: 2, size=55 * 10**6)
+
+    assert connection.move_to_next_node.called is has_moved
+
+
+def test_transfer_that_has_changed_its_node_stays_on_the_next(transfers):
+    with pytest.raises(UnavailableError, match="incomplete"):
+        transfers.run_transfer(lambda _: 0.1)
+    transfers.run_transfer(lambda _: 0.1, OTHER_NODE)
+
+    assert transfers.direction._connection.move_to_next_node.call_count == 1

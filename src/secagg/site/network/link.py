@@ -9,10 +9,10 @@ round after an announcement.
 A slow node lowers the rates that its sites measure. So a site that joins an attempt with a slow
 uplink probes it again, unless its last uploads agree.
 
-A transfer that falls far below the previous rate continues on a new connection, once, and on
-another node if the rest would be slow. The abandoned connection does not lower the rate, and
-neither does a node that the leader has found slow. A node that announces a full link lowers it only
-to twice the transfer's rate.
+A transfer that falls far below the previous rate continues on a new connection. It changes its node,
+once, if the rest would be slow at the rate of either connection. An abandoned connection does not
+lower the rate, and neither does a node that the leader has found slow. A node that announces a full
+link lowers it only to twice the transfer's rate.
 
 The jobs of a site share one estimate for each direction. One transfer at a time measures it, and
 counts the bytes of all jobs.
@@ -177,6 +177,8 @@ class Direction:
         self._connection, self._send_probe, self._is_buffered = connection, send_probe, is_buffered
         self._interrupted_at_node: Endpoint | None = None
         self._was_replaced = False
+        self._has_kept_node = False
+        """The slow connection's replacement goes to the same node, and may still leave it."""
         self._get_bytes_left: Callable[[], int] | None = None
         """Of this job's admitted upload."""
 
@@ -339,7 +341,8 @@ class Direction:
 
         Raises UnavailableError if its connection is far slower than the link, as when BBR infers a
         policer from losses. `Connection.call` then repeats the request. That next connection is
-        kept, because a second slow one shows the link's own rate.
+        kept, because a second slow one shows the link's own rate, unless both went to one node and
+        the remaining bytes would be slow or late there.
         """
         state = self._state
         with contextlib.closing(transfer), state.queue.occupy_link(self._transfer, size):
@@ -368,11 +371,12 @@ class Direction:
         self, endpoint: Endpoint, size: int, transfer: Coroutine[Any, Any, None]
     ) -> None:
         state = self._state
+        may_change_node = self._has_kept_node and self._interrupted_at_node == endpoint
         if self._interrupted_at_node not in (None, endpoint):
             self.estimator.discard_transfer()
         is_replacement = self._was_replaced
         min_rate = 0.0 if is_replacement else self._get_min_rate(size)
-        self._interrupted_at_node, self._was_replaced = endpoint, False
+        self._interrupted_at_node, self._was_replaced, self._has_kept_node = endpoint, False, False
         self.estimator.start_transfer(
             get_monotonic_time(),
             is_buffered=self._is_buffered,
@@ -381,6 +385,8 @@ class Direction:
         watchers = [state.queue.raise_when_preempted(self._transfer)]
         if min_rate:
             watchers.append(self._raise_when_slower(size, min_rate, has_rate=self.rate > 0))
+        elif may_change_node and self.rate:
+            watchers.append(self._leave_slow_path(size, self.rate))
         try:
             with _measure_loop_lag(self.add_local_delay):
                 await run_until_first_returns(transfer, *watchers)
@@ -421,7 +427,39 @@ class Direction:
         # The node may be the cause, but leaving it can lose the bytes that it has staged.
         if has_rate and status and is_slow(_get_window_seconds(status), (size, rate)):
             self._connection.move_to_next_node()
+        else:
+            self._has_kept_node = has_rate
         raise UnavailableError(f"the transfer is incomplete after {elapsed_seconds:.1f} s")
+
+    async def _leave_slow_path(self, size: int, link_rate: int) -> NoReturn:
+        """Watch a replacement. Its predecessor's mean rate hid how far the path has collapsed."""
+        await sleep_excluding_stalls(SAMPLE_SECONDS)  # The socket's buffers fill meanwhile.
+        start_count, slow_seconds = self.estimator.byte_count, 0.0
+        while True:
+            await sleep_excluding_stalls(STALL_SECONDS)
+            if self._state.measurer is not self:
+                await wait_until_cancelled()
+            byte_count, slow_seconds = self.estimator.byte_count, slow_seconds + STALL_SECONDS
+            # An upper bound, because a chunk counts only once it is complete.
+            rate = (byte_count - start_count + CHUNK_BYTES) / slow_seconds
+            if RATE_VARIATION * rate >= link_rate:
+                start_count, slow_seconds = byte_count, 0.0
+            elif self._is_slow_or_late(size - byte_count, rate, link_rate):
+                break
+        self._was_replaced = True
+        self.estimator.discard_transfer()
+        self._connection.move_to_next_node()
+        raise UnavailableError(
+            f"the transfer is incomplete after {slow_seconds:.1f} s below {rate:.0f} bytes/s"
+        )
+
+    def _is_slow_or_late(self, bytes_left: int, rate: float, link_rate: int) -> bool:
+        """A missed deadline counts only if the transfer would meet it at `link_rate`."""
+        status = self._connection.status
+        if status is not None and is_slow(_get_window_seconds(status), (bytes_left, rate)):
+            return True
+        seconds_left = self._transfer.get_deadline() - get_monotonic_time()
+        return bytes_left / link_rate < seconds_left < bytes_left / rate
 
     async def probe_when_stale(self, get_size: Callable[[Status], int]) -> NoReturn:
         """`get_size` returns the size of the site's next transfer, or 0 if none is expected."""
