@@ -1,6 +1,7 @@
 """Replication to distant replicas, over real TLS connections: pulls, ranges and rebuilt models."""
 
 import asyncio
+import itertools
 from collections import Counter
 from types import SimpleNamespace
 
@@ -311,7 +312,7 @@ def test_distant_replica_mirrors_to_the_target_of_its_checkpoints():
     [
         pytest.param("abcde", "cde", "a", "c", id="leader"),
         pytest.param("abcde", "cde", "b", "c", id="leader_in_the_region"),
-        pytest.param("abcde", "cde", "e", "e", id="distant_leader"),
+        pytest.param("abcde", "cde", "e", "c", id="distant_leader"),
         pytest.param("abc", "c", "a", "b", id="region_that_every_majority_needs"),
     ],
 )
@@ -353,6 +354,22 @@ def test_mirrors_of_an_aggregator_leave_its_region(aggregator_names, distant_nam
     peers.leader_name, peers.distances = "z", create_distances(dict.fromkeys(distant_names, 0.03))
 
     assert peers.list_other_nodes()[0].name in expected_names
+
+
+@pytest.mark.parametrize("leader_name", "abcde")
+def test_no_two_of_five_replicas_mirror_to_each_other(leader_name):
+    replicas = [SimpleNamespace(name=name) for name in "abcde"]
+    for regions in itertools.product(range(3), repeat=len(replicas)):
+        region_by_name, targets = dict(zip("abcde", regions, strict=True)), {}
+        for name, region in region_by_name.items():
+            peers = Peers(SimpleNamespace(name=name, replicas=replicas, is_replica=True), None)
+            peers.linked_nodes, peers.leader_name = replicas, leader_name
+            peers.distances = create_distances(
+                {other: 0.03 * abs(value - region) for other, value in region_by_name.items()}
+            )
+            targets[name] = peers.list_other_nodes()[0].name
+
+        assert all(targets[target] != name for name, target in targets.items()), regions
 
 
 def test_finished_copy_of_the_last_sum_causes_no_hedge(tmp_path, monkeypatch):

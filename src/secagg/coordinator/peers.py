@@ -20,6 +20,7 @@ class Peers:
     def __init__(self, config: NodeConfig, client: HttpClient) -> None:
         self.config, self.client = config, client
         self.majority_size = len(config.replicas) // 2 + 1
+        self.tolerates_two_losses = len(config.replicas) - self.majority_size >= 2
         self.distances = Distances()
         self.leader_name: str | None = None
         self.linked_nodes: Sequence[NodeAddress] = ()
@@ -113,6 +114,8 @@ class Peers:
         one gets the mirrors, from which it can rebuild this node's checkpoints. If the distant
         replicas are a majority, they precede this node's region, whose loss they would survive.
         An aggregator only skips the replicas of its region, or all mirrors would go to replicas.
+        If two replicas may fail, neither the leader nor the nearest is preferred, because two
+        replicas would then hold each other's only mirrors.
         """
         name, get_seconds = self.config.name, self.distances.get_round_trip_seconds
         others = [node for node in self.connected_nodes if node.name != name]
@@ -122,9 +125,10 @@ class Peers:
             near_names = {node.name for node in replicas if not is_distant(node.name)}
             has_distant_majority = len(replicas) - len(near_names) >= self.majority_size
             if self.config.is_replica:
-                others.sort(
-                    key=lambda node: (node.name != self.leader_name, get_seconds(node.name))
-                )
+                if not self.tolerates_two_losses:
+                    others.sort(
+                        key=lambda node: (node.name != self.leader_name, get_seconds(node.name))
+                    )
                 if has_distant_majority:
                     others.sort(key=lambda node: not is_distant(node.name))
             elif has_distant_majority:

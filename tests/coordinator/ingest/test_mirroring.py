@@ -108,6 +108,27 @@ def test_copies_are_exact_although_a_target_hangs_and_a_file_shrinks(tmp_path, r
     asyncio.run(check())
 
 
+def test_five_replicas_replace_the_mirrors_of_a_lost_leader_without_a_pause(tmp_path, monkeypatch):
+    async def check():
+        sender, leader, receiver = (Node(tmp_path / name) for name in "abc")
+        peers, prefixes = sender.mirroring._services.peers, {0: b"a" * 100_000}
+        peers.leader_name, peers.tolerates_two_losses = leader.name, True
+        sender.distances.set_round_trip_seconds(leader.name, 0.08)
+        sender.stage_prefixes(prefixes)
+        sender.other_nodes, leader.is_reachable = [leader, receiver], False
+        task = asyncio.create_task(sender.mirroring.run())
+        await wait_until(lambda: sender.mirroring._target is leader)
+
+        sender.other_nodes = [receiver]
+        sender.changed.notify()
+
+        await wait_until(lambda: receiver.read_files() == prefixes)
+        task.cancel()
+
+    monkeypatch.setattr("secagg.coordinator.ingest.mirroring.get_stall_seconds", lambda run: 3600)
+    asyncio.run(check())
+
+
 def test_target_without_space_gets_one_empty_request_until_it_has_space(tmp_path):
     async def check():
         prefixes = {slot: bytes([slot]) * 100_000 for slot in range(20)}

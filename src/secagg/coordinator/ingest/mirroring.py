@@ -82,7 +82,7 @@ class Mirroring:
                 self._state.forget_mirrors()
                 should_pause = is_distant_leader
                 is_distant_leader = self._is_target_distant_leader()
-                if should_pause:
+                if should_pause and not self._services.peers.tolerates_two_losses:
                     # All followers would repeat their mirrors while the leader's sites recover.
                     await asyncio.sleep(get_stall_seconds(self._state.run))
                     continue
