@@ -4,6 +4,7 @@
 - **How it showed:** Five replicas as 2+2+1 had 20 slow sites. The leader and the holder of its mirrors lost power during the uploads. The sites of both were cut off, 11 and 7 in two runs, and the attempt aborted. 3a48a5dd cut off only the leader's.
 - **Cause:** Distant followers mirrored to the leader, and the leader to the nearest of them (PROM-141). After the leader's loss they also paused their mirrors for two liveness timeouts. An upload has only one mirror (PROM-142).
 - **Fix of PROM-141:** If two replicas may fail, each mirrors to the next name, past its own region as before, and none pauses. Up to four replicas behave as before.
+  In the finder's script only the leader's 7 sites were then cut off, and none of the other replica's 6. That still aborted the attempt, with 13 survivors of the required 14.
 - **Cost:** Five distant replicas rebuild fewer checkpoints from mirrors, because those no longer go to the checkpoint's first target. One of the two remote copies already was a whole sum. The publication was not timed again.
 - **PROM-142 is open.** Two losses still cost the slow sites of a replica whose mirror node is the other one. No placement of one mirror avoids that, since any two replicas may fail.
   A second mirror would, and was not built: it doubles the mirrors' traffic and staging space, which four jobs already exhaust ([bad-day.md](bad-day.md)), and the plan and the sum patches assume one `mirrored_size` for each upload.

@@ -9,10 +9,10 @@ round after an announcement.
 A slow node lowers the rates that its sites measure. So a site that joins an attempt with a slow
 uplink probes it again, unless its last uploads agree.
 
-A transfer that falls far below the previous rate continues on a new connection. It changes its node,
-once, if the rest would be slow at the rate of either connection. An abandoned connection does not
-lower the rate, and neither does a node that the leader has found slow. A node that announces a full
-link lowers it only to twice the transfer's rate.
+A transfer that falls far below the previous rate continues on a new connection. It changes its
+node, once, if the rest would be slow at the rate of either connection. An abandoned connection does
+not lower the rate, and neither does a node that the leader has found slow. A node that announces a
+full link lowers it only to twice the transfer's rate.
 
 The jobs of a site share one estimate for each direction. One transfer at a time measures it, and
 counts the bytes of all jobs.
