@@ -417,6 +417,13 @@ def test_pull_stream_count_follows_the_round_trip_and_the_descriptor_limit(
     assert create_distances({"peer": seconds}).get_pull_stream_count("peer") == expected_count
 
 
+def test_pulls_of_four_distant_replicas_fit_the_handshake_limit(monkeypatch):
+    monkeypatch.setattr("resource.getrlimit", lambda kind: (4096, 4096))
+    distances = create_distances(dict.fromkeys("abcd", 0.14))
+
+    assert sum(map(distances.get_pull_stream_count, "abcd")) == 4096 // 16
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_ranges_cover_the_bytes_once_and_never_grow(seed):
     generator = np.random.default_rng(seed)

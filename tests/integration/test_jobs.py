@@ -235,6 +235,21 @@ def test_blocked_trainer_and_revoked_site_concern_the_right_jobs(create_deployme
     assert "is archived" in read_error_output("resume", path, "--job", JOB)
 
 
+def test_restore_prints_no_resume_for_an_archived_job(create_deployment, tmp_path):
+    deployment = create_deployment()
+    [(name, node)] = deployment.cluster.nodes.items()
+    create_job(deployment)
+    run_command("job", "archive", deployment.path, JOB)
+    run_command("backup", deployment.path, tmp_path / "backup")
+    deployment.cluster.stop_nodes(name)
+    deployment.cluster.wipe_node(name)
+
+    output = run_command("restore", tmp_path / "backup", node.path, "--yes").stdout
+
+    assert f"accept-loss DIRECTORY --job {JOB}" in output
+    assert f"resume DIRECTORY --job {JOB}" not in output
+
+
 def test_sync_keeps_a_jobs_policy_that_an_earlier_restore_lacked(create_deployment, tmp_path):
     deployment = create_deployment()
     cluster, path = deployment.cluster, deployment.path

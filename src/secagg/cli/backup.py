@@ -212,8 +212,9 @@ def print_restart_steps(name: str, report: "RestoreReport") -> None:
             f"     secagg accept-loss DIRECTORY{format_job_option(job)} "
             f"--version {head.manifest.version} --digest {head.digest.hex()}"
         )
-    print_line("  3. Run `secagg authority sync DIRECTORY`, then `secagg resume DIRECTORY`.")
-    for job in (name for name in report.heads if name != DEFAULT_JOB):
+    resume = "" if DEFAULT_JOB in report.archived_jobs else ", then `secagg resume DIRECTORY`"
+    print_line(f"  3. Run `secagg authority sync DIRECTORY`{resume}.")
+    for job in (name for name in report.heads if name not in (DEFAULT_JOB, *report.archived_jobs)):
         print_line(f"     secagg resume DIRECTORY{format_job_option(job)}")
     if report.replaced_path:
         note = (

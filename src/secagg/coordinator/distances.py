@@ -74,8 +74,9 @@ class Distances:
         return min(self._count_streams(name, _TARGET_BYTES_PER_SECOND), MAX_STREAM_COUNT)
 
     def get_pull_stream_count(self, name: str) -> int:
-        """Return the count for a pull from this node, whose listener must accept two at once."""
-        max_count = min(max(get_max_handshake_count() // 2, 1), MAX_PULL_STREAM_COUNT)
+        """Return the count for a pull from this node, whose listener must accept all at once."""
+        pull_count = max(sum(map(self.is_distant, self._seconds_by_name)), 2)
+        max_count = min(max(get_max_handshake_count() // pull_count, 1), MAX_PULL_STREAM_COUNT)
         return min(self._count_streams(name, _PULL_BYTES_PER_SECOND), max_count)
 
     def _count_streams(self, name: str, bytes_per_second: float) -> int:

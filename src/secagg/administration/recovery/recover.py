@@ -91,6 +91,8 @@ class RestoreReport:
     """By job, the versions that the command has read back from the buckets."""
     unread_versions: Mapping[str, Sequence[int]] = field(default_factory=dict)
     """By job, the other versions that need the buckets."""
+    archived_jobs: Sequence[str] = ()
+    """Those that `secagg job archive` has ended."""
 
     @property
     def head(self) -> EncodedManifest:
@@ -357,4 +359,5 @@ async def _commit_recovery(
         incomplete,
         archived_versions=archived,
         unread_versions=unread,
+        archived_jobs=[job for job, item in continuation.jobs.items() if item.state.is_archived],
     )
