@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from secagg.concurrency import Notifier, get_monotonic_time
 from secagg.errors import UnavailableError
-from secagg.protocol.messages import Endpoint, Report, Status
+from secagg.protocol.messages import Endpoint, Report, Status, UploadState
 from secagg.protocol.rounds.pacing import Pacing
 from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.rounds.state import Phase
@@ -501,3 +501,19 @@ def test_transfer_that_has_changed_its_node_stays_on_the_next(transfers):
     transfers.run_transfer(lambda _: 0.1, OTHER_NODE)
 
     assert transfers.direction._connection.move_to_next_node.call_count == 1
+
+
+def test_fast_site_that_has_left_a_slow_path_does_not_return_for_balance(transfers):
+    connection = transfers.direction._connection
+    connection.status = replace(STATUS, run=b"run", upload_state=UploadState.PENDING)
+    transfers.direction.estimator.add_lower_bound(FAST_SPEED * SLOW_RATE, transfers.now)
+    assert connection.gains_by_move()
+    with pytest.raises(UnavailableError, match="incomplete"):
+        transfers.run_transfer(lambda _: 0.1)
+
+    assert not connection.gains_by_move()
+    connection.is_node_slow = True
+    assert connection.gains_by_move()
+    connection.is_node_slow = False
+    transfers.now += STATUS.round_seconds
+    assert connection.gains_by_move()

@@ -133,6 +133,7 @@ class DirectionState:
         """The size and bytes left of each uncommitted one that the current node has admitted."""
         self.slow_node_sample: tuple[float, int] | None = None
         """The time and `byte_count` since which those uploads' rate on a slow node is measured."""
+        self.left_slow_path_at = -math.inf
 
 
 class LinkState:
@@ -426,7 +427,7 @@ class Direction:
         status, rate = self._connection.status, (1 + self.estimator.byte_count) / elapsed_seconds
         # The node may be the cause, but leaving it can lose the bytes that it has staged.
         if has_rate and status and is_slow(_get_window_seconds(status), (size, rate)):
-            self._connection.move_to_next_node()
+            self._move_to_next_node()
         else:
             self._has_kept_node = has_rate
         raise UnavailableError(f"the transfer is incomplete after {elapsed_seconds:.1f} s")
@@ -448,10 +449,21 @@ class Direction:
                 break
         self._was_replaced = True
         self.estimator.discard_transfer()
-        self._connection.move_to_next_node()
+        self._move_to_next_node()
         raise UnavailableError(
             f"the transfer is incomplete after {slow_seconds:.1f} s below {rate:.0f} bytes/s"
         )
+
+    def _move_to_next_node(self) -> None:
+        self._state.left_slow_path_at = get_monotonic_time()
+        self._connection.move_to_next_node()
+
+    @property
+    def has_left_slow_path(self) -> bool:
+        """Whether any job's transfer has changed its node within the last upload window."""
+        status = self._connection.status
+        age_seconds = get_monotonic_time() - self._state.left_slow_path_at
+        return status is not None and age_seconds < _get_window_seconds(status)
 
     def _is_slow_or_late(self, bytes_left: int, rate: float, link_rate: int) -> bool:
         """A missed deadline counts only if the transfer would meet it at `link_rate`."""
@@ -573,10 +585,15 @@ class Link:
         connection.gains_by_move = self._gains_by_move
 
     def _gains_by_move(self) -> bool:
-        """A round waits for a slow link, so no transfer on it is interrupted for balance alone."""
+        """A round waits for a slow link, so no transfer on it is interrupted for balance alone.
+
+        Balance could also take a fast site back to the slow path that it has left.
+        """
         is_node_slow = self._connection.is_node_slow
         if self.upload.has_admitted_upload:
             return is_node_slow and self.upload.should_move_uploads(is_mirrored=self.is_slow)
+        if self.download.has_left_slow_path or self.upload.has_left_slow_path:
+            return is_node_slow
         return is_node_slow or (self._get_pending_upload_size() > 0 and not self.is_slow)
 
     def set_deadline(self, run: bytes, seconds_left: float) -> None:
