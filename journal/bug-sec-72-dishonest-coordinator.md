@@ -26,7 +26,7 @@ A charge before the function runs would bound the number of such reads, but a ta
 **Cause.** A site compared only serial numbers, and the restored authority signs its revocation with a lower one than a lost roster has.
 
 **Fix.** Within an incarnation, a site refuses a roster if that and its stored one revoke and then enroll the same key (`site/rounds/revoked_keys.py`). Each job also respects the revocations in the earlier rosters of the others.
-An honest cluster never sends such a pair, because `sync` refuses a fork. The check has both directions: otherwise the coordinator could have the lost roster stored first, and the revocation would be used but never stored.
+An honest cluster sends such a pair only after a return to an earlier release ([HANG-153](bug-hang-153-lost-roster-after-a-return.md)), because `sync` refuses a fork. The check has both directions: otherwise the coordinator could have the lost roster stored first, and the revocation would be used but never stored.
 
 **On real processes,** a single replica and its authority were switched between two copies. Roster 1 of one copy revoked site-4, and roster 2 of the other still enrolled it. Before the fix, version 1 counted site-4.
 With it, the other three sites refused roster 2 and named site-4, and trained again once the revocation was repeated.
