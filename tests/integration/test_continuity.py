@@ -138,9 +138,10 @@ def test_cadence_does_not_drift_across_a_failover(create_deployment):
     deployment = create_deployment(
         replica_count=3, round_seconds=period, back_to_back=False, max_versions=4
     )
+    deployment.wait_for_all_votes()
     deployment.start_training()
     deployment.wait_for_version(1)
-    deployment.wait_for_all_votes()
+    deployment.wait_for_all_votes()  # The first wait keeps this one from taking a period.
     origin, leader = deployment.list_attempts()[0].opened_at, deployment.get_status().leader
     follower = next(name for name in deployment.cluster.nodes if name != leader)
 
