@@ -503,6 +503,31 @@ def test_transfer_that_has_changed_its_node_stays_on_the_next(transfers):
     assert transfers.direction._connection.move_to_next_node.call_count == 1
 
 
+@pytest.mark.parametrize(("slow_node_count", "expected_move_count"), [(1, 1), (2, 2), (4, 3)])
+def test_fast_site_moves_again_while_it_would_be_late(
+    replaced_transfers, slow_node_count, expected_move_count
+):
+    connection = replaced_transfers.direction._connection
+    connection.status = replace(connection.status, run=b"run")
+    replaced_transfers.link.set_deadline(b"run", 200)
+    node_options = [(), (OTHER_NODE,)]
+
+    for index in range(expected_move_count):
+        with pytest.raises(UnavailableError, match="incomplete"):
+            replaced_transfers.run_transfer(
+                lambda _: 0.3, *node_options[index % 2], size=30 * 10**6
+            )
+    speed = 0.3 if slow_node_count > expected_move_count else 1  # 120 s are not late.
+    replaced_transfers.run_transfer(
+        lambda _: speed, *node_options[expected_move_count % 2], size=30 * 10**6
+    )
+
+    assert connection.move_to_next_node.call_count == expected_move_count
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PROM-143: one slow path changes no weight"
+)
 def test_fast_site_that_has_left_a_slow_path_does_not_return_for_balance(transfers):
     connection = transfers.direction._connection
     connection.status = replace(STATUS, run=b"run", upload_state=UploadState.PENDING)

@@ -9,10 +9,10 @@ round after an announcement.
 A slow node lowers the rates that its sites measure. So a site that joins an attempt with a slow
 uplink probes it again, unless its last uploads agree.
 
-A transfer that falls far below the previous rate continues on a new connection. It changes its
-node, once, if the rest would be slow at the rate of either connection. An abandoned connection does
-not lower the rate, and neither does a node that the leader has found slow. A node that announces a
-full link lowers it only to twice the transfer's rate.
+A transfer that falls far below the previous rate continues on a new connection. It changes its node
+if the rest would be slow at the rate of either connection, and on a fast link again if it would be
+late. An abandoned connection does not lower the rate, and neither does a node that the leader has
+found slow. A node that announces a full link lowers it only to twice the transfer's rate.
 
 The jobs of a site share one estimate for each direction. One transfer at a time measures it, and
 counts the bytes of all jobs.
@@ -71,6 +71,8 @@ _UPLOAD_MARGIN = 1.25
 _MAX_UPLINK_LATENCY_FACTOR = 1.5
 """By how much subtracting the latency may raise the rate of a slow probe. A site whose uplink is
 overstated by `RATE_VARIATION` gets no narrow upload, and the round then waits for it."""
+_MAX_MOVE_COUNT = 3
+"""For one transfer. With three nodes, the last move returns to the first."""
 _RATE_TOLERANCE = 1.25
 """A measurement confirms a rate unless it is higher by this factor."""
 _CONFIRMING_PROBE_COUNT = 2
@@ -133,7 +135,6 @@ class DirectionState:
         """The size and bytes left of each uncommitted one that the current node has admitted."""
         self.slow_node_sample: tuple[float, int] | None = None
         """The time and `byte_count` since which those uploads' rate on a slow node is measured."""
-        self.left_slow_path_at = -math.inf
 
 
 class LinkState:
@@ -180,6 +181,8 @@ class Direction:
         self._was_replaced = False
         self._has_kept_node = False
         """The slow connection's replacement goes to the same node, and may still leave it."""
+        self._move_count = 0
+        """How often the current transfer has left a slow path."""
         self._get_bytes_left: Callable[[], int] | None = None
         """Of this job's admitted upload."""
 
@@ -343,7 +346,7 @@ class Direction:
         Raises UnavailableError if its connection is far slower than the link, as when BBR infers a
         policer from losses. `Connection.call` then repeats the request. That next connection is
         kept, because a second slow one shows the link's own rate, unless both went to one node and
-        the remaining bytes would be slow or late there.
+        the remaining bytes would be slow there, or they would be late.
         """
         state = self._state
         with contextlib.closing(transfer), state.queue.occupy_link(self._transfer, size):
@@ -376,6 +379,7 @@ class Direction:
         if self._interrupted_at_node not in (None, endpoint):
             self.estimator.discard_transfer()
         is_replacement = self._was_replaced
+        self._move_count = self._move_count if is_replacement else 0
         min_rate = 0.0 if is_replacement else self._get_min_rate(size)
         self._interrupted_at_node, self._was_replaced, self._has_kept_node = endpoint, False, False
         self.estimator.start_transfer(
@@ -386,7 +390,7 @@ class Direction:
         watchers = [state.queue.raise_when_preempted(self._transfer)]
         if min_rate:
             watchers.append(self._raise_when_slower(size, min_rate, has_rate=self.rate > 0))
-        elif may_change_node and self.rate:
+        elif self.rate and (may_change_node or self._may_move_again(size)):
             watchers.append(self._leave_slow_path(size, self.rate))
         try:
             with _measure_loop_lag(self.add_local_delay):
@@ -401,6 +405,12 @@ class Direction:
             self._discount_slow_node()
             state.transfer_rates.append(self.estimator.rate)
         self._interrupted_at_node = None
+
+    def _may_move_again(self, size: int) -> bool:
+        """The site's own link may have caused the last move, and the new path may be slower."""
+        status = self._connection.status
+        is_fast = status is not None and not is_slow(_get_window_seconds(status), (size, self.rate))
+        return is_fast and 0 < self._move_count < _MAX_MOVE_COUNT
 
     def _get_min_rate(self, size: int) -> float:
         """A process's first large download is compared with the window, since it has no probes."""
@@ -455,19 +465,12 @@ class Direction:
         )
 
     def _move_to_next_node(self) -> None:
-        self._state.left_slow_path_at = get_monotonic_time()
+        self._move_count += 1
         self._connection.move_to_next_node()
 
-    @property
-    def has_left_slow_path(self) -> bool:
-        """Whether any job's transfer has changed its node within the last upload window."""
-        status = self._connection.status
-        age_seconds = get_monotonic_time() - self._state.left_slow_path_at
-        return status is not None and age_seconds < _get_window_seconds(status)
-
     def _is_slow_or_late(self, bytes_left: int, rate: float, link_rate: int) -> bool:
-        """A missed deadline counts only if the transfer would meet it at `link_rate`."""
-        status = self._connection.status
+        """A missed deadline counts only if `link_rate` meets it. After a move, only that counts."""
+        status = None if self._move_count else self._connection.status
         if status is not None and is_slow(_get_window_seconds(status), (bytes_left, rate)):
             return True
         seconds_left = self._transfer.get_deadline() - get_monotonic_time()
@@ -585,15 +588,10 @@ class Link:
         connection.gains_by_move = self._gains_by_move
 
     def _gains_by_move(self) -> bool:
-        """A round waits for a slow link, so no transfer on it is interrupted for balance alone.
-
-        Balance could also take a fast site back to the slow path that it has left.
-        """
+        """A round waits for a slow link, so no transfer on it is interrupted for balance alone."""
         is_node_slow = self._connection.is_node_slow
         if self.upload.has_admitted_upload:
             return is_node_slow and self.upload.should_move_uploads(is_mirrored=self.is_slow)
-        if self.download.has_left_slow_path or self.upload.has_left_slow_path:
-            return is_node_slow
         return is_node_slow or (self._get_pending_upload_size() > 0 and not self.is_slow)
 
     def set_deadline(self, run: bytes, seconds_left: float) -> None:
