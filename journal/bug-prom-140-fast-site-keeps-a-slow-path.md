@@ -8,4 +8,5 @@
 - **Rejected:** Deciding on the first connection's last 5 s. One stall of the site's own link would then move it, and a new connection often cures a slow one.
 - **Cost:** A fast site whose own link collapses changes its node once, as a slow one already did. Its rate falls about 6 s later.
 - **Limit:** The first connection still ends by its mean, so a collapse after t seconds is noticed up to t seconds late.
+- **Changed tests:** The two `replaced_once` tests of `tests/site/test_transfers.py` asserted that the replacement has no timer, which was this bug. They now let its first check expire too, and still require exactly two connections.
 - **Tests:** `test_fast_site_leaves_a_node_once_if_its_replacement_is_slow` and the two after it in `tests/site/test_link.py`.

@@ -526,6 +526,22 @@ def test_fast_site_moves_again_while_it_would_be_late(
 
 
 @pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="PROM-147: no move compares the two paths"
+)
+def test_fast_site_leaves_a_slower_path_that_just_meets_the_deadline(replaced_transfers):
+    connection = replaced_transfers.direction._connection
+    connection.status = replace(connection.status, run=b"run")
+    replaced_transfers.link.set_deadline(b"run", 500)
+    with pytest.raises(UnavailableError, match="incomplete"):
+        replaced_transfers.run_transfer(lambda _: 0.5, size=30 * 10**6)
+
+    with contextlib.suppress(UnavailableError):
+        replaced_transfers.run_transfer(lambda _: 0.3, OTHER_NODE, size=30 * 10**6)
+
+    assert connection.move_to_next_node.call_count == 2
+
+
+@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="PROM-143: one slow path changes no weight"
 )
 def test_fast_site_that_has_left_a_slow_path_does_not_return_for_balance(transfers):

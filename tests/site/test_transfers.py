@@ -9,7 +9,7 @@ from aiohttp import web
 
 from secagg.concurrency import get_monotonic_time, wait_until_cancelled
 from secagg.protocol import messages
-from secagg.protocol.rounds.rates import STALL_SECONDS
+from secagg.protocol.rounds.rates import SAMPLE_SECONDS, STALL_SECONDS
 from secagg.protocol.rounds.requests import build_requests
 from secagg.protocol.rounds.state import Phase
 from secagg.protocol.wire import create_blob_ref, encode
@@ -22,6 +22,8 @@ from tests.site.scenario import Scenario
 from tests.support.polling import wait_until
 
 FAST_RATE = 10**8
+REPLACEMENT_TIMEOUTS = [STALL_SECONDS, SAMPLE_SECONDS, STALL_SECONDS, STALL_SECONDS]
+"""The first ends the slow connection. The replacement outlasts two, and ends during the last."""
 
 
 def list_errors(caplog):
@@ -218,6 +220,8 @@ def test_slow_connection_of_an_upload_is_replaced_once(tmp_path, caplog, monkeyp
 
     async def expire_after_first_request(seconds):
         timeouts.append(seconds)
+        if len(timeouts) == len(REPLACEMENT_TIMEOUTS):
+            await wait_until_cancelled()
         await wait_until(lambda: scenario.offset_by_port)
 
     async def script():
@@ -229,7 +233,7 @@ def test_slow_connection_of_an_upload_is_replaced_once(tmp_path, caplog, monkeyp
     scenario.run_script(script)
 
     assert list(scenario.offset_by_port.values()) == [0, scenario.STAGED_SIZE]
-    assert timeouts == [STALL_SECONDS]
+    assert timeouts == REPLACEMENT_TIMEOUTS
     assert list_errors(caplog) == []
 
 
@@ -261,6 +265,8 @@ def test_slow_connection_of_a_download_is_replaced_once(tmp_path, caplog, monkey
 
     async def expire_after_first_bytes(seconds):
         timeouts.append(seconds)
+        if len(timeouts) == len(REPLACEMENT_TIMEOUTS):
+            await wait_until_cancelled()
         await wait_until(lambda: cache.get_downloaded_size(model))
 
     set_fast_rate(monkeypatch, "download")
@@ -268,7 +274,7 @@ def test_slow_connection_of_a_download_is_replaced_once(tmp_path, caplog, monkey
     train_on_head(scenario)
 
     assert list(scenario.offset_by_port.values()) == [0, scenario.SENT_SIZE]
-    assert timeouts == [STALL_SECONDS]
+    assert timeouts == REPLACEMENT_TIMEOUTS
     assert list_errors(caplog) == []
 
 

@@ -35,8 +35,9 @@ def reject_undone_revocation(stored: Roster, roster: Roster) -> None:
                 raise ProtocolError(
                     f"roster {later.serial} enrolls a key of {site.site_id} that roster "
                     f"{earlier.serial} has revoked; the operator must run `secagg authority sync` "
-                    "and repeat the revocation. If the federation has ever returned to an earlier "
-                    f"release, delete each {ROSTER_FILE_NAME} under this site's `data` instead"
+                    "and repeat the revocation. Only if this error persists, and the federation "
+                    f"has returned to an earlier release before, delete each {ROSTER_FILE_NAME} "
+                    "under this site's `data`"
                 )
 
 
