@@ -37,7 +37,7 @@ def reject_undone_revocation(stored: Roster, roster: Roster) -> None:
                     f"{earlier.serial} has revoked; the operator must run `secagg authority sync` "
                     "and repeat the revocation. Only if this error persists, and the federation "
                     f"has returned to an earlier release before, delete each {ROSTER_FILE_NAME} "
-                    "under this site's `data`"
+                    "under this site's `data`, which makes it forget its stored revocations"
                 )
 
 
