@@ -18,6 +18,8 @@ Between ec2c8fae and cb5380a7 it changed only in how a site leaves a slow path (
 - **The record** had two suspects. A command was refused while another held the authority's lock, and a site that still lacked the frozen tensors was left out. Both are documented.
 - **The matrix's failure** was `minority_3x8s-partition-leader-keys`. Ten test processes shared its cores, and its fault-free round took 6.4 s instead of about 1.5 (PROM-95).
   At e62dfbba, at a load average of about 100, 6 of those 120 cases had failed, and none of 459 others.
+  A second run of the 8 s cases, at cca2edd4 with `--jobs 7`, saturated all 32 processors: 16 of 94 failed before its timeout, several without any fault.
+  With two jobs on each 10 processors, 56 of 56 then passed, including those 16 and the first failure.
 - **Seven scripts show open bugs:** WRONG-27, 48, 67 and 68, and three of HANG-110. HANG-116's passed with an interpreter that the user `nobody` may execute.
   Those of HANG-103 and HANG-122 passed with the adaptations that their entries describe. Those of LOSS-96 and WRONG-73 no longer reach their checks, and were not adapted again.
 - **The three earlier scripts** lacked `mkfs.btrfs`, a free semaphore for `faketime`, and the package's metadata. Each passed in a second run.
