@@ -43,4 +43,7 @@ Each was seen once, at a load average above 60, and was not explained.
 - A leader that was throttled to 14 Mbps aborted an attempt of 60 s. Four repeats did not.
 - A first backup of 52,560 ledger entries took 377 s.
 
+On two cores, in 16 shards that a time limit ended, 3,873 tests outside `tests/deterministic` and `tests/protocol` passed, and one failed.
+In `test_leader_with_a_slow_disk_is_named_and_gets_its_sites_back`, `/readyz` said that the supervisor was rejoining, instead of naming the verdict. The cause of that rejoin is unknown.
+
 **Not run:** replica faults at 8,000 sites, five years of ledger on a slow disk, and the whole suite on two cores.
